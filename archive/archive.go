@@ -52,12 +52,22 @@ type Archive struct {
 	chunks        collection // the same, but without floors
 	timeout       time.Duration
 	reads, writes pace
+	caller        *client.Client // says which caveats are errors; if it is nil, none are
 }
 
 // New returns the archive in a client's collection. A timeout, unless it is zero, bounds each call for one
 // block even while its bytes are moving. A whole transfer takes as long as its context allows.
 func New(c *client.Client, timeout time.Duration) *Archive {
-	return &Archive{blocks: c, chunks: c.WithoutFloors(), timeout: timeout}
+	blocks := c.AllowCaveats()
+	return &Archive{blocks: blocks, chunks: blocks.WithoutFloors(), timeout: timeout, caller: c}
+}
+
+// heed returns the error, if any, that goes beside an answer with that caveat.
+func (a *Archive) heed(caveat client.Caveat) error {
+	if a.caller == nil {
+		return nil
+	}
+	return a.caller.Heed(caveat)
 }
 
 // Progress counts a transfer's bytes before compression, and may be read while it runs.

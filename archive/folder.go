@@ -138,8 +138,16 @@ func (f *Folder) withGap(err error) error {
 
 // Open returns the folder that was added under name. The options say which
 // revision of its manifest will do. A block that is no manifest gives ErrFormat,
-// and also [client.ErrRefused] if a newer revision may be one.
+// and also [client.ErrRefused] if a newer revision may be one. If the error is a [client.Caveat], the folder is returned too.
 func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {
+	f, err := a.open(ctx, name, o)
+	if err != nil {
+		return nil, err
+	}
+	return f, a.heed(f.Block.Caveat(o))
+}
+
+func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {
 	started := time.Now()
 	block, err := a.get(ctx, a.blocks, name, o)
 	if err != nil {

@@ -33,6 +33,8 @@ type Summary struct {
 	Revision          proof.Revision
 
 	Fresh, Anchored, Forked, Gap bool // as in [client.Block]
+
+	caveat client.Caveat
 }
 
 // Summary returns what a list would say of f.
@@ -40,6 +42,7 @@ func (f *Folder) Summary() Summary {
 	s := Summary{Counts: f.Counts, Name: f.Name, Title: f.Title, Note: f.Note, Date: f.Date}
 	if b := f.Block; b != nil {
 		s.Revision, s.Fresh, s.Anchored, s.Forked, s.Gap = b.Revision, b.Fresh, b.Anchored, b.Forked, b.Gap
+		s.caveat = b.Caveat(client.GetOptions{})
 	}
 	return s
 }
@@ -54,10 +57,23 @@ func (l *List) Fresh() bool {
 	return !l.Gap && !l.Unconfirmed && len(l.Newer) == 0 && !slices.ContainsFunc(l.Folders, func(s Summary) bool { return !s.Fresh })
 }
 
+// Caveat returns what is not known about the list, or about any folder in it.
+func (l *List) Caveat() client.Caveat {
+	caveat := client.Caveat{Unconfirmed: l.Unconfirmed || len(l.Newer) > 0, Gap: l.Gap}
+	for _, s := range l.Folders {
+		caveat = caveat.And(s.caveat)
+	}
+	return caveat
+}
+
 // List returns the newest version of every folder that was added, except those that have since been
-// deleted or written over. If strict is set, it refuses a list that is not fresh.
+// deleted or written over. If strict is set, it refuses a list that is not fresh. If the error is a [client.Caveat], the list is returned too.
 func (a *Archive) List(ctx context.Context, strict bool) (*List, error) {
-	return a.list(ctx, strict, func(*Folder) {})
+	l, err := a.list(ctx, strict, func(*Folder) {})
+	if err != nil {
+		return nil, err
+	}
+	return l, a.heed(l.Caveat())
 }
 
 // Folders is List for a caller who needs the whole folders, and has the memory for them.
@@ -86,7 +102,7 @@ func (a *Archive) list(ctx context.Context, strict bool, found func(*Folder)) (*
 				return err
 			}
 			defer leave()
-			f, err := a.Open(ctx, c.names[i], client.GetOptions{Strict: strict})
+			f, err := a.open(ctx, c.names[i], client.GetOptions{Strict: strict})
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {

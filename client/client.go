@@ -3,6 +3,7 @@
 // It trusts no peer. A write succeeds only with a proof in hand that a cohort
 // has saved it. A read returns only a revision whose proof and bytes it has
 // checked, and never one older than this client has seen; otherwise it refuses.
+// An answer that may not be the newest comes with a [Caveat] as its error.
 //
 //	c, err := client.Open(home)
 //	...
@@ -73,6 +74,8 @@ type Client struct {
 	collection proof.Key
 	grant      *proof.Grant
 	close      func() error
+
+	allowsCaveats bool
 }
 
 // Client returns a client for the collection that writer owns. A reader passes
@@ -109,7 +112,7 @@ func open(dir string, cacheBytes int, timeout time.Duration) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, err := floors.OpenWithin(home.FloorsPath(dir), timeout)
+	f, err := home.OpenFloors(dir, timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -68,13 +68,19 @@ func (n *Network) Grant(ctx context.Context, owner proof.Secret, writer proof.Ke
 	return proof.NewGrant(n.config.Genesis.Network, owner, writer), nil
 }
 
-// Revoke stops writer from writing any more. What it has written stays.
+// Revoke stops writer from writing any more. What it has written stays. It is ErrBadInput
+// if writer is the owner, who cannot be stopped, or is not among the collection's [Network.Writers].
 func (n *Network) Revoke(ctx context.Context, owner proof.Secret, writer proof.Key) error {
+	if writer == owner.Key() {
+		return fmt.Errorf("revoke: %w: %v is the owner's own key, which can always write", ErrBadInput, writer)
+	}
 	var first uint64 // the version of the first entry seen
-	return n.amend(ctx, owner, func(known *record.Collection) *record.Register {
+	var listed bool
+	err := n.amend(ctx, owner, func(known *record.Collection) *record.Register {
 		if known == nil {
 			return nil
 		}
+		listed = listed || slices.Contains(known.Writers, writer)
 		// The entry must change even if it lacks the writer, or a grant whose outcome was unknown could still take effect.
 		if first = cmp.Or(first, known.Version); known.Version > first && !slices.Contains(known.Writers, writer) {
 			return nil
@@ -82,6 +88,25 @@ func (n *Network) Revoke(ctx context.Context, owner proof.Secret, writer proof.K
 		others := slices.DeleteFunc(slices.Clone(known.Writers), func(k proof.Key) bool { return k == writer })
 		return &record.Register{Previous: known.Version, Writers: others}
 	})
+	if err == nil && !listed {
+		return fmt.Errorf(`revoke: %w: nobody was stopped, since %v is no writer of this collection: it is mistyped, or was revoked already; "lanternpost writers" lists them`, ErrBadInput, writer)
+	}
+	return err
+}
+
+// Writers returns the keys that may write to a collection besides its owner's. It is ErrAbsent if the collection is not registered.
+func (n *Network) Writers(ctx context.Context, collection proof.Key) (_ []proof.Key, err error) {
+	link, cancel := n.link(ctx)
+	defer cancel()
+	defer n.diagnose(ctx, nil)(&err)
+	_ = council.Follow(link, n.verifier) // if no steward answers, the next call says so
+	known, err := council.Collection(link, n.verifier, collection)
+	if errors.Is(err, wire.ErrUnregistered) {
+		return nil, fmt.Errorf("%w: the collection %v is not registered", ErrAbsent, collection)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: the stewards have not shown the collection's writers: %v", ErrRefused, err)
+	}
+	return known.Writers, nil
 }
 
 // amendPause is the rest between two looks at the registry.

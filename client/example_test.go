@@ -34,7 +34,7 @@ func Example() {
 
 	for _, o := range []client.GetOptions{{Strict: true}, {Revision: draft.Revision}} {
 		block, err := c.Get(ctx, "letter", o)
-		if err != nil {
+		if err != nil { // which may be a client.Caveat, with the block beside it
 			log.Fatal(err)
 		}
 		fmt.Printf("read %s\n", block.Data)

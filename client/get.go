@@ -34,7 +34,7 @@ type GetOptions struct {
 }
 
 // Get returns the newest revision of a block that any member can prove, having
-// raised the floor to it.
+// raised the floor to it. If the error is a [Caveat], the block is returned too.
 func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, err error) {
 	defer annotate(&err, "get", name)
 	id, floor, err := c.resolve(name)
@@ -95,10 +95,10 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	case block.Deleted:
 		return nil, reading.Qualify(fmt.Errorf("%w: %w at revision %v, but that is not confirmed", ErrRefused, ErrDeleted, block.Revision))
 	}
-	return block, nil
+	return block, c.Heed(block.Caveat(o))
 }
 
-// Log returns every revision of a block that any member can prove, newest first.
+// Log returns every revision of a block that any member can prove, newest first. If the error is a [Caveat], the list is returned too.
 //
 // The first is Fresh only if the cohort has confirmed the whole list, and no gap bears on it. Otherwise
 // the list may lack saved revisions, new or old, and does not show that any revision is absent.
@@ -146,7 +146,10 @@ func (c *Client) LogWith(ctx context.Context, name string, o LogOptions) (_ []*B
 		return nil, err
 	}
 	log := newLog(proofs, gap, err == nil)
-	return log, errors.Join(c.floors.Raise(id, log[0].Revision), c.noteOrders(id, log...))
+	if err := errors.Join(c.floors.Raise(id, log[0].Revision), c.noteOrders(id, log...)); err != nil {
+		return nil, err
+	}
+	return log, c.Heed(LogCaveat(log))
 }
 
 // newLog gives a list its caveats. A gap may have taken every revision from before it, so what is listed

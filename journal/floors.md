@@ -49,3 +49,9 @@ In `go test -bench . ./internal/storage/floors`, opening five million and findin
 
 It does not notice a tail that was cut short or had its end zeroed while closed, nor a file that was deleted or put back from a backup.
 A program older than this format refuses a file that has been sorted.
+
+## A file that is gone
+
+A damaged file was an error, but a missing one was made anew, and the error for damage even advised deleting it. A home that had just refused an old revision then returned it.
+An empty file, `has-floors`, is now made after the floors, and a home that has it without them exits with 2 until `reset-floors` is run. That command keeps the old file under another name.
+We did not go by the other files of a home: `routes` may be deleted at any time, and a key with a genesis is how a backup is meant to come back. So a home whose floors were deleted before its first use by this release is not noticed, and nor is an older copy of the file.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/pasted"
 )
 
 // ErrGenesis reports a genesis file that is damaged or makes no sense.
@@ -77,7 +78,7 @@ func (g *Genesis) Seal() error {
 // ParseGenesis parses and checks a genesis file.
 func ParseGenesis(file []byte) (*Genesis, error) {
 	g := new(Genesis)
-	if err := json.Unmarshal(file, g); err != nil {
+	if err := json.Unmarshal(pasted.File(file), g); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrGenesis, err)
 	}
 	if err := g.check(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -164,7 +165,11 @@ func (n *network) stranger(t *testing.T) user {
 	return userOf(t, t.TempDir(), "--genesis", n.Genesis, "--collection", n.Collection.String())
 }
 
+// command accepts an answer with a caveat, since these tests read while nodes restart. Those in e2e/outside judge caveats.
 func (u user) command(args ...string) *exec.Cmd {
+	if slices.Contains([]string{"get", "restore", "log", "ls"}, args[0]) {
+		args = append(slices.Clone(args), "--allow-unconfirmed")
+	}
 	return exec.Command("lanternpost", append(append([]string{}, u.flags...), args...)...)
 }
 

@@ -89,6 +89,8 @@ func (s *shell) do(c *call, data []byte) {
 		Revision   string
 		Size       int
 		Fresh, Gap bool
+
+		Anchored, Forked bool
 	}
 	err := json.Unmarshal([]byte(r.stdout), &answer)
 	if c.Gap = answer.Gap; c.Code != done {
@@ -99,7 +101,8 @@ func (s *shell) do(c *call, data []byte) {
 		data, _ = os.ReadFile(output)
 		c.Content = digest(data)
 	}
-	if err != nil || answer.Size != len(data) {
+	doubtful := c.Op == get && (!answer.Fresh && c.Want == none || answer.Gap || answer.Forked || !answer.Anchored)
+	if err != nil || answer.Size != len(data) || r.caveat != doubtful {
 		c.Code, c.Said = otherError, r.String()
 	}
 	proof, _ := os.ReadFile(proofFile)

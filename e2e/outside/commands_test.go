@@ -56,7 +56,7 @@ func TestAddDoesNotSayRefusedOfAFolderThatItHasSaved(t *testing.T) {
 	}
 }
 
-// "A gap can come with 0, 3, 4 and 5. The JSON then has "gap": true, also when the command fails."
+// "A gap can come with 0, 3, 4, 5 and 9. The JSON then has "gap": true, also when the command fails."
 func TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON(t *testing.T) {
 	slow.Test(t)
 	n := startNetwork(t, 7)

@@ -184,6 +184,15 @@ func badInputs(s script) {
 		must(s.T, os.WriteFile(filepath.Join(owner.home, name), bytes.Repeat([]byte("?"), 200), 0o600))
 		s.exits(badInput, append([]string{"put", "kept", input, "--home", owner.home}, flags...)...)
 	}
+	// Nor one whose floors are gone, until it is told to.
+	forgetful := append([]string{"--home", s.net.newShell().home}, flags...)
+	s.exits(done, append([]string{"get", "kept"}, forgetful...)...)
+	must(s.T, os.Remove(filepath.Join(forgetful[1], "floors")))
+	for _, args := range [][]string{{"get", "kept"}, {"get", "kept"}, {"put", "kept", input}, {"gateway", "--listen", "127.0.0.1:0"}} {
+		s.equal(strings.Contains(s.exits(badInput, append(args, forgetful...)...).stderr, "reset-floors"), true)
+	}
+	s.exits(done, append([]string{"reset-floors"}, forgetful...)...)
+	s.exits(done, append([]string{"get", "kept"}, forgetful...)...)
 	s.equal(s.answers("revision", "get", "kept", "-o", input)["revision"], kept)
 }
 

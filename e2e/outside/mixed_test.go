@@ -337,11 +337,11 @@ func interrupt(after time.Duration, home string, args ...string) result {
 	cmd := exec.Command(filepath.Join(bin, "lanternpost"), append(args, "--home", home)...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Start(); err != nil {
-		return result{-1, "", err.Error()}
+		return result{code: -1, stderr: err.Error()}
 	}
 	defer time.AfterFunc(after, func() { cmd.Process.Signal(os.Interrupt) }).Stop()
 	cmd.Wait()
-	r := result{cmd.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+	r := delivered(args, result{code: cmd.ProcessState.ExitCode(), stdout: stdout.String(), stderr: stderr.String()})
 	if !cmd.ProcessState.Exited() {
 		r.code = unknown
 	} else if r.code == otherError && strings.Contains(r.stderr, "interrupted") {

@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -37,6 +39,7 @@ const (
 	conflict
 	unknown
 	invalid
+	withCaveat = 9
 )
 
 var bin string
@@ -112,10 +115,15 @@ func must(t *testing.T, err error) {
 type result struct {
 	code           int
 	stdout, stderr string
+	caveat         bool // it exited with withCaveat, for which code is done
 }
 
 func (r result) String() string {
-	return fmt.Sprintf("exit %d: %.600s %.600s", r.code, r.stdout, r.stderr)
+	code := r.code
+	if r.caveat {
+		code = withCaveat
+	}
+	return fmt.Sprintf("exit %d: %.600s %.600s", code, r.stdout, r.stderr)
 }
 
 func (r result) decode(v any) error {
@@ -133,9 +141,26 @@ func execute(limit time.Duration, env []string, stdin []byte, program string, ar
 	cmd.Env = append(os.Environ(), env...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(stdin), &stdout, &stderr
 	if err := cmd.Run(); cmd.ProcessState == nil {
-		return result{-1, "", err.Error()}
+		return result{code: -1, stderr: err.Error()}
 	}
-	return result{cmd.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+	return delivered(args, result{code: cmd.ProcessState.ExitCode(), stdout: stdout.String(), stderr: stderr.String()})
+}
+
+var warningOfCaveat = regexp.MustCompile(`is (unconfirmed|unanchored|forked):|may have been saved and lost|folders may be missing|is left out`)
+
+// delivered counts an answer with a caveat as done. Every run is also held to the rule that a command
+// which delivers an answer exits with withCaveat exactly if it warns of one.
+func delivered(args []string, r result) result {
+	if len(args) == 0 || !slices.Contains([]string{"get", "restore", "log", "ls"}, args[0]) || slices.Contains(args, "--allow-unconfirmed") {
+		return r
+	}
+	switch warned := warningOfCaveat.MatchString(r.stderr); {
+	case r.code == withCaveat && warned:
+		r.code, r.caveat = done, true
+	case r.code == done && warned:
+		r.code, r.stderr = otherError, "it exited with 0 in spite of this: "+r.stderr
+	}
+	return r
 }
 
 // lanternpost runs the product with a home.

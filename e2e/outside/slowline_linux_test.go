@@ -106,7 +106,7 @@ func (l *line) run(namespace string, args ...string) result {
 	cmd := exec.CommandContext(ctx, "ip", slices.Concat([]string{"netns", "exec", namespace, filepath.Join(bin, "lanternpost"), "--home", l.home}, args)...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	cmd.Run()
-	return result{cmd.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+	return delivered(args, result{code: cmd.ProcessState.ExitCode(), stdout: stdout.String(), stderr: stderr.String()})
 }
 
 func (l *line) succeed(namespace string, args ...string) result {

@@ -8,9 +8,11 @@ import (
 	"os"
 	"reflect"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
 
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/proof"
@@ -34,11 +36,36 @@ type size int64
 func (s size) String() string { return humanize.IBytes(uint64(s)) }
 
 func (s *size) UnmarshalText(text []byte) error {
-	n, err := humanize.ParseBytes(string(text))
-	if err != nil || n > math.MaxInt64 {
+	typed := strings.TrimSpace(string(text))
+	n, err := humanize.ParseBytes(typed)
+	switch {
+	case strings.Contains(typed, ","):
+		return fmt.Errorf("bad size %q: a comma could mark decimals or thousands; write 1.5TB or 1500GB", text)
+	case err != nil || n > math.MaxInt64:
 		return fmt.Errorf("bad size %q: want a number of bytes, such as 20GB", text)
+	case strings.Contains(typed, ".") && !strings.ContainsAny(strings.ToLower(typed), "kmgtpe"):
+		return fmt.Errorf("bad size %q: a fraction needs a unit, as in 0.5TB", text)
+	case n == 0 && strings.ContainsAny(typed, "123456789"): // zero may mean no limit
+		return fmt.Errorf("bad size %q: it is less than one byte", text)
 	}
 	*s = size(n)
+	return nil
+}
+
+// duration takes a length of time as Go writes it, such as 1.5h, or with days, weeks and years too, such as 30d.
+func duration(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
+		return err
+	}
+	d, err := time.ParseDuration(text)
+	if long, longErr := model.ParseDuration(text); longErr == nil {
+		d, err = time.Duration(long), nil
+	}
+	if err != nil {
+		return fmt.Errorf("bad duration %q: want a number and a unit, such as 10s, 1.5h or 30d", text)
+	}
+	target.SetInt(int64(d))
 	return nil
 }
 

@@ -98,6 +98,7 @@ type getCommand struct {
 	// that could be answered with a warning, such as those of a block with a gap. Give it when an old revision is worse than none.
 	// See journal/gaps.md.
 	Strict bool `help:"Refuse unless the cohort confirms that the revision is the newest."`
+	caveatFlag
 	proofFlag
 }
 
@@ -108,28 +109,34 @@ func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 		return badInput("that --proof needs -o FILE, or the bytes and the proof would share stdout")
 	}
 	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
-		b, err := c.Get(ctx, cmd.Name, client.GetOptions{Revision: cmd.Revision.Revision, Strict: cmd.Strict})
+		o := client.GetOptions{Revision: cmd.Revision.Revision, Strict: cmd.Strict}
+		b, err := c.Get(ctx, cmd.Name, o)
 		if err != nil {
 			return err
 		}
 		warnOfDoubts(b, cmd.Revision)
-		if cmd.Output == "-" {
-			if err = cmd.export(b); err == nil {
-				_, err = os.Stdout.Write(b.Data)
-			}
-			return err
-		}
-		if err := cmd.save(b); err != nil {
-			return err
-		}
-		return g.print(struct {
-			revisionResult
-			Fresh    bool `json:"fresh"`
-			Anchored bool `json:"anchored"`
-			Forked   bool `json:"forked"`
-			Gap      bool `json:"gap"`
-		}{resultOf(b), b.Fresh, b.Anchored, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
+		return cmd.delivered(cmd.deliver(g, b), b.Caveat(o))
 	})
+}
+
+func (cmd *getCommand) deliver(g *globals, b *client.Block) error {
+	if cmd.Output == "-" {
+		err := cmd.export(b)
+		if err == nil {
+			_, err = os.Stdout.Write(b.Data)
+		}
+		return err
+	}
+	if err := cmd.save(b); err != nil {
+		return err
+	}
+	return g.print(struct {
+		revisionResult
+		Fresh    bool `json:"fresh"`
+		Anchored bool `json:"anchored"`
+		Forked   bool `json:"forked"`
+		Gap      bool `json:"gap"`
+	}{resultOf(b), b.Fresh, b.Anchored, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
 }
 
 // save writes the bytes and the proof together, so that a failure leaves an older pair as it was.
@@ -175,6 +182,7 @@ func gapAfter(r proof.Revision) string {
 
 type logCommand struct {
 	Name string `arg:"" help:"The block's name."`
+	caveatFlag
 }
 
 func (cmd *logCommand) Run(ctx context.Context, g *globals) error {
@@ -184,7 +192,7 @@ func (cmd *logCommand) Run(ctx context.Context, g *globals) error {
 			return err
 		}
 		warnOfHistory(history)
-		return g.printHistory(history, history[0].Settled)
+		return cmd.delivered(g.printHistory(history, history[0].Settled), client.LogCaveat(history))
 	})
 }
 

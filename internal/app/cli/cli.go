@@ -5,6 +5,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -42,6 +44,8 @@ type grammar struct {
 	Delete deleteCommand `cmd:"" group:"Blocks" help:"Mark a block as deleted. Its history stays until pruned."`
 	Prune  pruneCommand  `cmd:"" group:"Blocks" help:"Drop a block's older revisions for good."`
 
+	ResetFloors resetFloorsCommand `cmd:"" group:"Blocks" ignores:"collection" help:"Forget which revisions this home has seen, after its floors were lost or damaged."`
+
 	Add     addCommand         `cmd:"" group:"Files and folders" help:"Store a folder or a file of any size."`
 	Ls      lsCommand          `cmd:"" group:"Files and folders" help:"List what was added, or what is in one folder."`
 	Restore restoreCommand     `cmd:"" group:"Files and folders" help:"Bring a folder back."`
@@ -57,6 +61,7 @@ type grammar struct {
 	Accept   acceptCommand   `cmd:"" group:"Collections" help:"Keep a grant, to write to its collection with --collection."`
 	Move     moveCommand     `cmd:"" group:"Collections" help:"Bring a collection over from a network that has lost its stewards."`
 	Revoke   revokeCommand   `cmd:"" group:"Collections" help:"Stop a writer. What it has written stays."`
+	Writers  writersCommand  `cmd:"" group:"Collections" help:"List the keys that may write to a collection."`
 
 	Key    keyCommand     `cmd:"" group:"Forming a network" ignores:"collection" help:"Show a home's id, making its key if it has none."`
 	Found  genesisCommand `cmd:"" group:"Forming a network" ignores:"genesis,collection" name:"genesis" help:"Write the genesis file of a new network."`
@@ -85,15 +90,18 @@ type grammar struct {
 
 const description = `A peer-to-peer block store in which every copy carries its proof.
 
-Exit codes: 0 done, 1 other error, 2 usage or bad input, 3 absent, 4 refused, 5 conflict, 6 outcome unknown, 7 invalid proof or bytes.`
+Exit codes: 0 done, 1 other error, 2 usage or bad input, 3 absent, 4 refused, 5 conflict, 6 outcome unknown, 7 invalid proof or bytes, 9 delivered with a caveat (unconfirmed, a gap, forked or unanchored).`
 
 // Main runs the command in os.Args and returns its exit code.
 func Main() int {
+	// By default Go ends a crash with 2, which would pass for bad input: nothing written, and not worth a restart.
+	debug.SetTraceback("crash")
 	var g grammar
 	parser := kong.Must(&g,
 		kong.Name("lanternpost"), kong.Description(description), kong.Vars{"version": version()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
-		kong.KindMapper(reflect.String, kong.MapperFunc(exactString)), kong.BindToProvider(interruptible))
+		kong.KindMapper(reflect.String, kong.MapperFunc(exactString)), kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(duration)),
+		kong.BindToProvider(interruptible))
 	if len(os.Args) == 1 {
 		parser.Stdout, parser.Exit = os.Stderr, func(int) {}
 		parser.Parse([]string{"--help"})
@@ -107,8 +115,8 @@ func Main() int {
 	for _, flag := range ignoredFlags(command) {
 		warn("--%s has no effect on this command", flag)
 	}
-	if err = command.Run(&g.globals); err == nil {
-		err = syncIfFile(os.Stdout)
+	if err = command.Run(&g.globals); err == nil || exitCode(err) == exitCaveat {
+		err = cmp.Or(syncIfFile(os.Stdout), err)
 	}
 	if err != nil {
 		warn("%v", err)
@@ -168,6 +176,7 @@ const (
 	exitConflict
 	exitUnknown
 	exitInvalid
+	exitCaveat = 9
 )
 
 // exitCodes is searched in order, because one error may wrap several. An
@@ -193,6 +202,9 @@ func exitCode(err error) int {
 				return class.code
 			}
 		}
+	}
+	if _, ok := errors.AsType[client.Caveat](err); ok {
+		return exitCaveat
 	}
 	return exitOther
 }

@@ -45,13 +45,13 @@ func TestAnErrorWithTwoCausesExitsWithTheSaferCode(t *testing.T) {
 }
 
 func TestSizesTakeEitherKindOfUnit(t *testing.T) {
-	for text, want := range map[string]size{"500": 500, "20MB": 20e6, "1.5GiB": 3 << 29} {
+	for text, want := range map[string]size{"500": 500, "20MB": 20e6, "1.5GiB": 3 << 29, " 1.5 tb ": 1.5e12, "0": 0} {
 		var got size
 		if err := got.UnmarshalText([]byte(text)); err != nil || got != want {
 			t.Errorf("%q is %d, %v; want %d", text, got, err, want)
 		}
 	}
-	for _, text := range []string{"", "-1", "lots", "15EiB"} {
+	for _, text := range []string{"", "-1", "lots", "15EiB", "1,5TB", "1,000GB", "0.5", "1.000", "2.5B", "0.0001kB"} {
 		if err := new(size).UnmarshalText([]byte(text)); err == nil {
 			t.Errorf("%q passed for a size", text)
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/pasted"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -80,7 +81,7 @@ func (cmd *acceptCommand) Run(g *globals) error {
 	}
 	var collection proof.Key
 	grant := &proof.Grant{Writer: writer.Key()}
-	id, signature, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(cmd.Grant), grantPrefix), "-")
+	id, signature, _ := strings.Cut(strings.TrimPrefix(pasted.Word(cmd.Grant), grantPrefix), "-")
 	if collection.UnmarshalText([]byte(id)) != nil || grant.Signature.UnmarshalText([]byte(signature)) != nil {
 		return badInput("not a whole grant in the format %s", grantPrefix)
 	}
@@ -106,5 +107,25 @@ func (cmd *revokeCommand) Run(ctx context.Context, g *globals) error {
 			return err
 		}
 		return g.print(map[string]proof.Key{"revoked": cmd.Writer}, "%v may no longer write", cmd.Writer)
+	})
+}
+
+type writersCommand struct{}
+
+func (*writersCommand) Run(ctx context.Context, g *globals) error {
+	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+		keys, err := c.Network().Writers(ctx, c.Collection())
+		if err != nil {
+			return err
+		}
+		type writer struct {
+			ID    proof.Key `json:"id"`
+			Owner bool      `json:"owner"`
+		}
+		writers, lines := []writer{{c.Collection(), true}}, []string{c.Collection().String() + "\towner"}
+		for _, key := range keys {
+			writers, lines = append(writers, writer{ID: key}), append(lines, key.String()+"\tby grant")
+		}
+		return g.print(writers, "%s", columns(lines))
 	})
 }

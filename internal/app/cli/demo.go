@@ -136,7 +136,7 @@ func (d *demo) revive(ctx context.Context) error {
 func (d *demo) settle(ctx context.Context) error {
 	d.scene("Nothing is patched over: the network reports the loss, since the six might have held something newer.")
 	err := insist(ctx, func(ctx context.Context) error {
-		got, err := d.writer.Get(ctx, demoName, client.GetOptions{NoBytes: true})
+		got, err := d.writer.AllowCaveats().Get(ctx, demoName, client.GetOptions{NoBytes: true})
 		if err == nil && !got.Gap {
 			return errors.New("the ledger has not yet opened a term without the six disks")
 		}
@@ -202,7 +202,7 @@ func (d *demo) read(ctx context.Context, o client.GetOptions) error {
 	defer network.Close()
 	var got *client.Block
 	err = insist(ctx, func(ctx context.Context) (err error) {
-		got, err = network.Client(proof.Secret{}, nil).In(d.writer.Collection()).Get(ctx, demoName, o)
+		got, err = network.Client(proof.Secret{}, nil).In(d.writer.Collection()).AllowCaveats().Get(ctx, demoName, o)
 		return err
 	})
 	switch {

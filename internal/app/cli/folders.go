@@ -105,6 +105,16 @@ type versionFlag struct {
 	MaxFolders int64 `placeholder:"N" help:"Allow up to this many folders and links. A folder in the first format, which does not count them, otherwise gets a cautious limit."`
 }
 
+// deliver is open for a command whose exit code tells of a caveat.
+func (v versionFlag) deliver(ctx context.Context, g *globals, name string, flag caveatFlag, f func(*archive.Folder) error) error {
+	var caveat client.Caveat
+	err := v.open(ctx, g, name, func(folder *archive.Folder) error {
+		caveat = folder.Block.Caveat(client.GetOptions{Revision: v.Revision.Revision})
+		return f(folder)
+	})
+	return flag.delivered(err, caveat)
+}
+
 func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*archive.Folder) error) error {
 	return g.withArchive(func(a *archive.Archive) error {
 		folder, err := a.Open(ctx, name, client.GetOptions{Revision: v.Revision.Revision})
@@ -274,10 +284,11 @@ type restoreCommand struct {
 	Dir  string `arg:"" help:"The folder to write into. Files of the same names are replaced."`
 	Path string `placeholder:"P" help:"Restore only this file or folder, in its usual place below DIR."`
 	versionFlag
+	caveatFlag
 }
 
 func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
-	return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
+	return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
 		progress, stop := showProgress()
 		err := folder.Restore(ctx, cmd.Dir, archive.RestoreOptions{Path: cmd.Path, Progress: progress})
 		stop()

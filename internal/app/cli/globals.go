@@ -129,6 +129,7 @@ func (g *globals) connect(f func(*client.Client) error) error {
 		return err
 	}
 	defer own.Close()
+	own = own.AllowCaveats() // each command says what they are
 	if g.Collection == nil {
 		return f(own)
 	}

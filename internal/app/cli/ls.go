@@ -17,12 +17,13 @@ import (
 type lsCommand struct {
 	Name string `arg:"" optional:"" help:"A folder whose files to list."`
 	versionFlag
+	caveatFlag
 }
 
 // A list in JSON has its caveats in each of its items. So one that has no item, and may lack some, is refused.
 func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 	if cmd.Name != "" {
-		return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
+		return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
 			if g.JSON {
 				return cmd.listFilesAsJSON(ctx, folder)
 			}
@@ -38,7 +39,7 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 			return err
 		}
 		warnOfList(list)
-		return g.printFolders(list)
+		return cmd.delivered(g.printFolders(list), list.Caveat())
 	})
 }
 

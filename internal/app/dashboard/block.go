@@ -91,7 +91,7 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 	}
 
 	var log []*client.Block
-	log, page.NoHistory = c.Log(ctx, page.Name)
+	log, page.NoHistory = c.AllowCaveats().Log(ctx, page.Name)
 	page.MoreRevisions = max(len(log)-maxRevisions, 0)
 	for _, b := range log[:len(log)-page.MoreRevisions] {
 		r := revision{Block: b, Writer: b.Proof.Proposal.Writer()}

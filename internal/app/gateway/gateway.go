@@ -267,7 +267,11 @@ func (g *gateway) collection(id string) (*client.Client, error) {
 	if err := key.UnmarshalText([]byte(id)); err != nil {
 		return nil, fmt.Errorf("%w: collection: %w", client.ErrBadInput, err)
 	}
-	return g.Client(key)
+	c, err := g.Client(key)
+	if err != nil {
+		return nil, err
+	}
+	return c.AllowCaveats(), nil // they go out in headers
 }
 
 // terms are what a request says about which revision will do.

@@ -71,7 +71,7 @@ func dial(bed *testbed.Bed, dir string, clients int) (work.Pool, error) {
 			return work.Pool{}, errors.Join(err, opened.close())
 		}
 		opened = append(opened, f.Close)
-		pool.Clients = append(pool.Clients, strictClient{network.Client(bed.Owner, f)})
+		pool.Clients = append(pool.Clients, strictClient{network.Client(bed.Owner, f).AllowCaveats()})
 	}
 	pool.Close = opened.close
 	return pool, nil

@@ -100,12 +100,12 @@ func (n *Network) Eventually(what string, done func() bool) {
 	}
 }
 
-// NewClient returns the owner, with no floors, routes or connections.
+// NewClient returns the owner, with no floors, routes or connections. Its caveats are left to the test, in the fields of each answer.
 func (n *Network) NewClient() *client.Client {
 	n.t.Helper()
 	network, err := n.Dial()
 	n.Must(err)
-	return network.Client(n.Owner, floors.InMemory())
+	return network.Client(n.Owner, floors.InMemory()).AllowCaveats()
 }
 
 // Put writes until the write is saved.

@@ -191,7 +191,7 @@ func (d *Driver) readNewest(ctx context.Context, u *user, r *Result, block proof
 
 func (d *Driver) read(ctx context.Context, u *user, r *Result, options client.GetOptions) {
 	r.Start = time.Since(d.Origin)
-	b, err := u.Get(ctx, r.Name, options)
+	b, err := u.AllowCaveats().Get(ctx, r.Name, options)
 	r.End = time.Since(d.Origin)
 	r.Outcome, r.Err = OutcomeOf(err), err
 	r.Gap = errors.Is(err, client.ErrGap) || err == nil && b.Gap

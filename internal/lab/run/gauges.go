@@ -119,7 +119,7 @@ func (r *runner) gaugeFirstReads(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		block, err := network.Client(r.bed.Owner, nil).Get(ctx, name, client.GetOptions{})
+		block, err := network.Client(r.bed.Owner, nil).AllowCaveats().Get(ctx, name, client.GetOptions{})
 		took := time.Since(began)
 		network.Close()
 		if err == nil {

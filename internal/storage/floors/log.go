@@ -198,9 +198,11 @@ func (l *log) truncate(size int64) error {
 	return l.file.Truncate(size)
 }
 
-func (l *log) damaged(err error) error {
-	return fmt.Errorf("%w: %s: %w; restore it, or delete it to accept revisions older than ones already seen",
-		ErrDamaged, l.path, err)
+func (l *log) damaged(err error) error { return Damaged(l.path, err) }
+
+// Damaged returns the error for floors that cannot be trusted, with what to do about it.
+func Damaged(path string, cause error) error {
+	return fmt.Errorf(`%w: %s: %w; restore it, or run "lanternpost reset-floors" to accept revisions older than ones already seen`, ErrDamaged, path, cause)
 }
 
 // parse reads the tail of a log from offset on, and returns where its whole records end.

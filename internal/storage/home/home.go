@@ -11,6 +11,7 @@
 // A client's home also has:
 //
 //	floors          the newest revision seen of each block (package floors)
+//	has-floors      there once the floors are, so that their loss is noticed
 //	grants/         permission to write to other owners' collections
 //	gateway.token   what a PUT through the gateway must present
 //
@@ -44,6 +45,7 @@ import (
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/pasted"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -136,7 +138,7 @@ func Identity(dir string) (proof.Secret, error) {
 // The store is not among them, since a disk may be mounted there before the first start.
 func tracesOfKey(dir string) (traces []string) {
 	for _, path := range []string{
-		FloorsPath(dir), filepath.Join(dir, "grants"), StoreIDPath(dir), MarkPath(dir), filepath.Join(dir, "epochs"), filepath.Join(dir, "consensus", "data"), inviterPath(dir),
+		FloorsPath(dir), floorsTracePath(dir), filepath.Join(dir, "grants"), StoreIDPath(dir), MarkPath(dir), filepath.Join(dir, "epochs"), filepath.Join(dir, "consensus", "data"), inviterPath(dir),
 	} {
 		if info, err := os.Stat(path); err == nil && !(path == inviterPath(dir) && info.IsDir()) { // such a folder is the user's own
 			traces = append(traces, path)
@@ -173,15 +175,15 @@ func keyFile(s proof.Secret) []byte {
 }
 
 // KeyHeadBytes is how much of the start of a file HoldsKey needs.
-const KeyHeadBytes = 128
+const KeyHeadBytes = 256
 
 var keyHead = regexp.MustCompile(`^\W*` + keyLabel + `\s+[0-9a-fA-F]{64}`)
 
 // HoldsKey reports whether a file that begins with head is a home's secret key, under whatever name.
-func HoldsKey(head []byte) bool { return keyHead.Match(head) }
+func HoldsKey(head []byte) bool { return keyHead.Match(pasted.File(head)) }
 
 func parseKeyFile(file []byte) (proof.Secret, error) {
-	fields := strings.Fields(string(file))
+	fields := strings.Fields(string(pasted.File(file)))
 	if len(fields) != 3 || fields[0] != keyLabel {
 		return proof.Secret{}, fmt.Errorf("not a key in the format %s", keyLabel)
 	}
@@ -249,7 +251,7 @@ func GatewayToken(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	token := strings.TrimSpace(string(file))
+	token := strings.TrimSpace(string(pasted.File(file)))
 	if len(token) < minTokenBytes {
 		return "", damaged(path, fmt.Errorf("shorter than %d characters", minTokenBytes), "delete it to get a new token")
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/pasted"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -127,7 +128,7 @@ func Invite(network proof.Hash, inviter, bearer proof.Secret, offer Offer) *Toke
 
 // ParseToken parses what [Token.String] returns.
 func ParseToken(s string) (*Token, error) {
-	text, ok := strings.CutPrefix(strings.TrimSpace(s), tokenPrefix)
+	text, ok := strings.CutPrefix(pasted.Word(s), tokenPrefix)
 	if !ok {
 		return nil, fmt.Errorf("%w: this program reads invitations that start with %q", ErrInvitation, tokenPrefix)
 	}

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"bufio"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// Go ends a panic, a lack of memory and SIGABRT in the same way. The systemd units restart a node unless it exits with 2.
+func TestACrashIsNotTakenForBadInput(t *testing.T) {
+	dir := t.TempDir()
+	founder, genesis := userOf(t, filepath.Join(dir, "founder")), filepath.Join(dir, "genesis.json")
+	founder.run("genesis", "-o", genesis, "--steward", founder.run("key")+",127.0.0.1:1,127.0.0.1:2")
+	peer := exec.Command("lanternpost", "peer", "--home", "peer", "--genesis", genesis, "--listen", "127.0.0.1:0", "--no-port-mapping")
+	peer.Dir = dir // where a core dump would go
+	log, err := peer.StderrPipe()
+	check(t, err)
+	check(t, peer.Start())
+	for lines := bufio.NewScanner(log); lines.Scan(); {
+		if strings.Contains(lines.Text(), "peer started") {
+			check(t, peer.Process.Signal(syscall.SIGABRT))
+		}
+	}
+	err = peer.Wait()
+	if status := peer.ProcessState.Sys().(syscall.WaitStatus); !status.Signaled() || status.Signal() != syscall.SIGABRT {
+		t.Errorf("the peer ended with %v", err)
+	}
+}
