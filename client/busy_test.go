@@ -69,7 +69,7 @@ func TestACallThatIsTurnedAwayWaitsOnlyWhileOthersOfItsKindAreServed(t *testing.
 		n.Must(err)
 		cases.Go(func() {
 			defer network.Close()
-			caller, ended := network.Client(n.Owner, floors.InMemory()), make(chan error, 1)
+			caller, ended := network.Client(n.Owner, floors.InMemory()).AllowCaveats(), make(chan error, 1)
 			go func() { ended <- c.unlucky(caller, name) }()
 			for len(ended) == 0 {
 				c.others(caller, "beside "+name)

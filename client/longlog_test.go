@@ -36,7 +36,7 @@ func TestALongLogIsNotCutOffWhileItsPagesKeepComing(t *testing.T) {
 	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return slowPages{c} }})
 	n.Must(err)
 	defer network.Close()
-	if log, err := network.Client(n.Owner, floors.InMemory()).Log(t.Context(), "atlas"); len(log) < revisions {
+	if log, err := network.Client(n.Owner, floors.InMemory()).AllowCaveats().Log(t.Context(), "atlas"); len(log) < revisions {
 		t.Errorf("%d revisions, and the error %v", len(log), err)
 	}
 
@@ -46,7 +46,7 @@ func TestALongLogIsNotCutOffWhileItsPagesKeepComing(t *testing.T) {
 	defer quick.Close()
 	for name, want := range map[string]int{"atlas": 1, "note": 0} {
 		calls := 0
-		_, err := quick.Client(n.Owner, floors.InMemory()).LogWith(t.Context(), name, client.LogOptions{Long: func(context.Context) { calls++ }})
+		_, err := quick.Client(n.Owner, floors.InMemory()).AllowCaveats().LogWith(t.Context(), name, client.LogOptions{Long: func(context.Context) { calls++ }})
 		if err != nil || calls != want {
 			t.Errorf("%s was called long %d times, with the error %v", name, calls, err)
 		}

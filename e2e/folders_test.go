@@ -36,7 +36,7 @@ func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
 	p.Timing.Lease, p.Timing.Handover, p.Timing.Release = never, 2*never, 2*never // or the cohort would go on without the three
 	n := start(t, p)
 	raised := &raisedFloors{Floors: floors.InMemory()}
-	a, dir := archive.New(n.NewClient().Network().Client(n.Owner, raised), 0), t.TempDir()
+	a, dir := archive.New(n.NewClient().Network().Client(n.Owner, raised).AllowCaveats(), 0), t.TempDir()
 	folder, err := a.Add(t.Context(), dir, "maps", archive.AddOptions{})
 	n.Must(err)
 

@@ -95,7 +95,7 @@ func TestRevisionWithNoCopyLeftIsReportedLostAndNeverCountedHealthy(t *testing.T
 		t.Error("the revision before the lost one is passed off as fresh")
 	}
 	for _, o := range []client.GetOptions{{Strict: true}, {MinRevision: final.Revision}, {Revision: final.Revision}} {
-		if _, err := n.NewClient().Get(n.within(2*time.Second), "atlas", o); !errors.Is(err, client.ErrRefused) {
+		if _, err := n.NewClient().AllowCaveats().Get(n.within(2*time.Second), "atlas", o); !errors.Is(err, client.ErrRefused) {
 			t.Errorf("with %+v: %v", o, err)
 		}
 	}
@@ -163,7 +163,7 @@ func TestClientNeverGoesBelowWhatItHasSeenWhateverAllPeersSay(t *testing.T) {
 		f, err := floors.Open(path)
 		n.Must(err)
 		defer f.Close()
-		return n.NewClient().Network().Client(n.Owner, f).Get(n.within(time.Second), "atlas", client.GetOptions{})
+		return n.NewClient().Network().Client(n.Owner, f).AllowCaveats().Get(n.within(time.Second), "atlas", client.GetOptions{})
 	}
 	sees := func(want *client.Block) func() bool {
 		return func() bool { got, err := get(); return err == nil && got.Revision == want.Revision }

@@ -78,7 +78,7 @@ func (l *load) read(ctx context.Context, c *client.Client, i int) {
 	if before.IsZero() {
 		return
 	}
-	b, err := c.Network().Client(l.Owner, nil).Get(ctx, name, client.GetOptions{})
+	b, err := c.Network().Client(l.Owner, nil).AllowCaveats().Get(ctx, name, client.GetOptions{})
 	if !l.ok(err, client.ErrRefused) || !b.Fresh {
 		return
 	}

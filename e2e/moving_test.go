@@ -53,7 +53,7 @@ func TestWithTheStewardsDownNewReadersFindEveryBlockWhileAllPeersMove(t *testing
 			network, err := client.Dial(client.Config{Genesis: g})
 			n.Must(err)
 			t.Cleanup(func() { network.Close() })
-			got, err := network.Client(n.Owner, nil).Get(n.within(30*time.Second), b.Proof.Proposal.Name, client.GetOptions{})
+			got, err := network.Client(n.Owner, nil).AllowCaveats().Get(n.within(30*time.Second), b.Proof.Proposal.Name, client.GetOptions{})
 			n.Must(err)
 			n.expect(got, b.Proof)
 			last = network

@@ -42,7 +42,7 @@ func (n *network) readInOrder(name string, rule func(from proof.Key, reply wire.
 		network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { u.caller = c; return u }})
 		n.Must(err)
 		n.t.Cleanup(func() { network.Close() })
-		if got, err = network.Client(n.Owner, nil).Get(n.t.Context(), name, client.GetOptions{}); err != nil {
+		if got, err = network.Client(n.Owner, nil).AllowCaveats().Get(n.t.Context(), name, client.GetOptions{}); err != nil {
 			n.t.Log(err)
 		}
 		return err == nil

@@ -22,7 +22,7 @@ func TestAReaderKeepsItsPassAndIsSentBytesAtTheFirstAsking(t *testing.T) {
 		if introduce {
 			n.Must(network.Introduce(n.within(time.Minute)))
 		}
-		got, err := network.Client(n.Owner, nil).Get(n.within(time.Minute), "atlas", client.GetOptions{})
+		got, err := network.Client(n.Owner, nil).AllowCaveats().Get(n.within(time.Minute), "atlas", client.GetOptions{})
 		if n.Must(err); !bytes.Equal(got.Data, data) {
 			t.Fatal("the read returned other bytes")
 		}

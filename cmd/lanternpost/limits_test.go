@@ -103,7 +103,7 @@ func TestPeerKeepsToItsLimitOnBandwidthForReadersAndForRepair(t *testing.T) {
 	for range 8 {
 		readers.Go(func() {
 			for received.Load() < 20*blockBytes && ctx.Err() == nil {
-				b, err := c.Network().Client(proof.Secret{}, nil).In(c.Collection()).Get(ctx, "0", client.GetOptions{})
+				b, err := c.Network().Client(proof.Secret{}, nil).In(c.Collection()).AllowCaveats().Get(ctx, "0", client.GetOptions{})
 				if err == nil {
 					received.Add(int64(len(b.Data)))
 				} else if errors.Is(err, client.ErrAbsent) {

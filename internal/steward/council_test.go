@@ -253,7 +253,7 @@ func TestARunningWritersProofsAreAnchoredAfterStewardsAreReplaced(t *testing.T) 
 	current := *n.genesis
 	current.Successions = n.verifier.Successions()
 	reader := n.dial(&current)
-	got, err := reader.Client(proof.Secret{}, nil).In(writer.Collection()).Get(t.Context(), "news", client.GetOptions{})
+	got, err := reader.Client(proof.Secret{}, nil).In(writer.Collection()).AllowCaveats().Get(t.Context(), "news", client.GetOptions{})
 	n.must(err)
 	received, err := n.verifier.Verify(saved.Proof, proof.At(time.Now()))
 	n.must(err)
@@ -282,7 +282,7 @@ func TestReadsGoOnWithoutStewardsAfterStewardsAreReplaced(t *testing.T) {
 			current.Successions = n.verifier.Successions()
 			n.stopAll()
 
-			reader := n.dial(&current).Client(proof.Secret{}, nil).In(writer.Collection())
+			reader := n.dial(&current).Client(proof.Secret{}, nil).In(writer.Collection()).AllowCaveats()
 			if _, err := reader.Get(t.Context(), "letter", client.GetOptions{}); err != nil {
 				t.Errorf("all four holders are running, and the read gets: %v", err)
 			}
