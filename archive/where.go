@@ -24,21 +24,31 @@ type Locator interface {
 // If such a part is lost, so is each further folder that may have entries in it.
 type Holdings struct {
 	Checked int      `json:"checked"` // distinct blocks, the manifest included
-	Lost    []string `json:"lost"`    // with a block that no member shows
+	Lost    []string `json:"lost"`    // with a block that every member has shown that it lacks
 	AtRisk  []string `json:"at_risk"` // with a block that only some members show
-	// Unknown has those of Lost that may only be out of reach, since a member was too busy or too slow to show what it has, or more than f were not heard or are still fetching it.
-	// They stay in Lost, or one liar could empty that.
-	Unknown []string `json:"unknown,omitempty"`
+	// Unknown has those with a block that was not found, although that proves no loss. No name is in more than one list.
+	Unknown []string `json:"unknown"`
+	// Unheard has the members that may hold those blocks. They did not answer, vouch for nothing, or are still fetching.
+	Unheard []proof.Key `json:"unheard"`
 
 	Weakest     *client.Whereabouts `json:"-"`       // the block with the fewest holders
 	WeakestName string              `json:"weakest"` // what it is part of
 }
 
+// A plight is what is wrong with a block, or the worst that is wrong with the blocks of a file.
+type plight int
+
+const (
+	atRisk plight = iota + 1
+	unknown
+	lost
+)
+
 // Where finds the holders of every block of the folder whose manifest has the given whereabouts.
 // It returns nil if that block is no manifest, or has no holder, and ErrNewerFormat if it is one that cannot be read.
 //
-// Members show the proof of each chunk, and say whether they have its bytes. Only if
-// all that say so could be lying are they asked to send them. A compressed chunk is also read once,
+// Members show the proof of each chunk, hash their copy, and send a sample of it. Only if
+// all that do so could be lying are they asked to send it whole. A compressed chunk is also read once,
 // since its proof does not show that it is the chunk.
 func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *client.Whereabouts) (*Holdings, error) {
 	parsed, err := ParseManifest(manifest.Data)
@@ -49,10 +59,10 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 	}
 	s := &search{
 		archive: a, locator: l, checks: newTransfers(ctx),
-		users: make(map[ChunkID][]string), short: make(map[ChunkID]int), unheard: make(map[ChunkID]bool),
+		users: make(map[ChunkID][]string), plights: make(map[ChunkID]plight), unheard: make(map[proof.Key]bool),
 		weakest: manifest,
 	}
-	unreadable := make(map[string]bool)
+	named := make(map[string]plight)
 	w := walk{source: source{fetch: s.read, ahead: chunksAhead}}
 	w.visit = func(e Entry) error {
 		if parsed.root == nil && s.nameBytes > maxFirstNameBytes {
@@ -68,8 +78,13 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 		if !errors.Is(err, errUnheld) {
 			return err
 		}
+		p := lost
+		if errors.Is(err, errUnheard) {
+			p = unknown
+		}
 		for dir := range dirs {
-			unreadable[path.Join(name, dir)+"/"] = true
+			listing := path.Join(name, dir) + "/"
+			named[listing] = max(named[listing], p)
 		}
 		return nil
 	}
@@ -81,34 +96,23 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 		return nil, fmt.Errorf("where %q: %w", name, err)
 	}
 
-	h := &Holdings{Checked: len(s.users) + 1, Lost: []string{}, AtRisk: []string{}, Weakest: s.weakest, WeakestName: name}
+	h := &Holdings{Checked: len(s.users) + 1, Lost: []string{}, AtRisk: []string{}, Unknown: []string{}, Weakest: s.weakest, WeakestName: name}
+	h.Unheard = append([]proof.Key{}, slices.SortedFunc(maps.Keys(s.unheard), proof.Key.Compare)...)
 	if s.weakest != manifest {
 		h.WeakestName = s.users[s.weakestID][0]
 	}
-	lost := unreadable // by name; false for one that is only short of copies
 	if len(manifest.Missing) > 0 {
-		lost[name] = false
+		named[name] = atRisk
 	}
-	unheard, gone := make(map[string]bool), make(map[string]bool)
-	for id, holders := range s.short {
+	for id, p := range s.plights {
 		for _, user := range s.users[id] {
-			lost[user] = lost[user] || holders == 0
-			if s.unheard[id] {
-				unheard[user] = true
-			} else if holders == 0 {
-				gone[user] = true
-			}
+			named[user] = max(named[user], p)
 		}
 	}
-	for _, user := range slices.Sorted(maps.Keys(lost)) {
-		if lost[user] {
-			h.Lost = append(h.Lost, user)
-		} else {
-			h.AtRisk = append(h.AtRisk, user)
-		}
-		if unheard[user] && !gone[user] {
-			h.Unknown = append(h.Unknown, user)
-		}
+	lists := map[plight]*[]string{atRisk: &h.AtRisk, unknown: &h.Unknown, lost: &h.Lost}
+	for _, user := range slices.Sorted(maps.Keys(named)) {
+		list := lists[named[user]]
+		*list = append(*list, user)
 	}
 	return h, nil
 }
@@ -119,6 +123,8 @@ const maxFirstNameBytes, nameOverheadBytes = 256 << 20, 32
 var errManyNames = fmt.Errorf("%w: its paths are too many or too long to keep track of", ErrFormat)
 
 var errUnheld = errors.New("no member shows the chunk")
+
+var errUnheard = fmt.Errorf("%w, but some were not heard", errUnheld)
 
 var errNeedsBytes = errors.New("only the members' copies can show who holds the chunk")
 
@@ -134,8 +140,8 @@ type search struct {
 	nameBytes int64                // that those take
 
 	mu        sync.Mutex
-	short     map[ChunkID]int  // the holders of each chunk that some member lacks
-	unheard   map[ChunkID]bool // those with no holder, about which some member was not heard
+	plights   map[ChunkID]plight // of each chunk that some member lacks
+	unheard   map[proof.Key]bool // the members that may hold a chunk that was not found
 	weakest   *client.Whereabouts
 	weakestID ChunkID
 }
@@ -189,7 +195,9 @@ func (s *search) read(b blob) ([]byte, error) {
 		return nil, err
 	}
 	plain, ok := expand(w.Data, w.Content, b.Hash)
-	if !ok || len(w.Holders) == 0 {
+	if w.Unknown {
+		return nil, errUnheard
+	} else if !ok || len(w.Holders) == 0 {
 		return nil, errUnheld
 	}
 	return plain, nil
@@ -244,6 +252,7 @@ func (s *search) holdersBeneath(newest *client.Whereabouts, name string, hash pr
 	if s.archive.timeout > 0 && len(history) == 0 && errors.Is(err, client.ErrRefused) {
 		newest.CutShort = true
 	}
+	unheard := newest.Unheard()
 	for _, old := range slices.Backward(history) {
 		if old.Revision == newest.Revision {
 			continue
@@ -254,50 +263,65 @@ func (s *search) holdersBeneath(newest *client.Whereabouts, name string, hash pr
 		if err != nil || shows(w, hash) {
 			return w, err
 		}
-		newest.CutShort, newest.Unheard = newest.CutShort || w.CutShort, newest.Unheard || w.Unheard
+		newest.CutShort, newest.Unknown = newest.CutShort || w.CutShort, newest.Unknown || w.Unknown
+		unheard = append(unheard, w.Unheard()...)
 	}
 	for _, id := range newest.Holders {
 		newest.Missing = append(newest.Missing, client.Missing{Peer: id, Reason: "has other bytes under the chunk's name"})
 	}
-	newest.Holders = []proof.Key{}
+	for i, m := range newest.Missing {
+		newest.Missing[i].Unheard = slices.Contains(unheard, m.Peer)
+	}
+	newest.Holders, newest.Unknown = []proof.Key{}, newest.Unknown || len(unheard) > 0
 	return newest, nil
 }
 
 // locate finds the name under which a chunk has most holders, and notes it if they are too few.
 func (s *search) locate(id ChunkID, noBytes bool) (w *client.Whereabouts, err error) {
-	var cutShort, unheard, unheardOfUnused, reported bool
+	var answers []*client.Whereabouts
 	for _, name := range id.names() {
 		other, err := s.holders(name, id.Hash, noBytes)
 		if err != nil {
 			return nil, err
 		}
-		cutShort, reported = cutShort || other.CutShort, reported || other.ReportedLost
-		if other.Revision.IsZero() && !other.Unconfirmed && !other.Gap {
-			unheardOfUnused = unheardOfUnused || other.Unheard
-		} else {
-			unheard = unheard || other.Unheard
-		}
-		if w == nil || len(other.Holders) > len(w.Holders) {
+		if answers = append(answers, other); w == nil || len(other.Holders) > len(w.Holders) {
 			w = other
 		}
 		if len(w.Holders) > len(w.Missing) {
 			break
 		}
 	}
-	if cutShort && len(w.Holders) == 0 {
+	if len(w.Holders) == 0 && slices.ContainsFunc(answers, func(a *client.Whereabouts) bool { return a.CutShort }) {
 		return nil, errCutShort
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if known, ok := s.short[id]; len(w.Missing) > 0 && (!ok || len(w.Holders) < known) {
-		s.short[id] = len(w.Holders)
-	}
-	// Or one liar could keep a reported loss unknown, by being busy when it is asked about a name that t members vouch is unused.
-	if (unheard || unheardOfUnused && !reported) && len(w.Holders) == 0 {
-		s.unheard[id] = true
+	if len(w.Holders) == 0 {
+		s.noteUnheld(id, w, answers)
+	} else if len(w.Missing) > 0 {
+		s.plights[id] = max(s.plights[id], atRisk)
 	}
 	if len(w.Holders) < len(s.weakest.Holders) {
 		s.weakest, s.weakestID = w, id
 	}
 	return w, nil
+}
+
+// noteUnheld notes a chunk that was found under none of its names, and sets w.Unknown to what all the answers come to.
+func (s *search) noteUnheld(id ChunkID, w *client.Whereabouts, answers []*client.Whereabouts) {
+	// Each name has its own cohort. Once it is known where the chunk was saved, silence does not matter where t members vouch that it was not.
+	unused := func(a *client.Whereabouts) bool { return a.Revision.IsZero() && !a.Unconfirmed && !a.Gap }
+	if slices.ContainsFunc(answers, func(a *client.Whereabouts) bool { return !a.Revision.IsZero() }) {
+		answers = slices.DeleteFunc(answers, unused)
+	}
+	p := lost
+	for _, a := range answers {
+		if a.Unknown {
+			p = unknown
+		}
+		for _, peer := range a.Unheard() {
+			s.unheard[peer] = true
+		}
+	}
+	s.plights[id], w.Unknown = max(s.plights[id], p), p == unknown
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"time"
 
@@ -51,7 +52,9 @@ type Locator struct {
 
 // Locator returns a new one.
 func (c *Client) Locator() *Locator {
-	return &Locator{c, survey.Finder{Surveyor: c.network.surveyor()}}
+	l := &Locator{c, survey.Finder{Surveyor: c.network.surveyor()}}
+	rand.Read(l.finder.Secret[:])
+	return l
 }
 
 // Where is [Client.Where] with options.

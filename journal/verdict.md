@@ -5,7 +5,7 @@
 - `status`, the dashboard and a gateway's metrics show one verdict, `ok`, `degraded` or `damaged`, with reasons in sentences. [`survey.Judge`](../internal/protocol/survey/verdict.go) makes it from a survey's figures, and does nothing else.
 - A gateway whose own last write has just failed does not call the network `ok`.
 - A call that fails says whether the caller's own line, the stewards or the cohort is the cause.
-- `where` on a folder checks every chunk, and names the files that are lost or short of copies.
+- `where` on a folder checks every chunk, and names the files that are lost or short of copies. [How it checks them](holding.md) has changed since the figures below.
 - No walk of a folder goes beyond what its manifest admits to, folders and links included.
 
 ## The problem

@@ -31,7 +31,7 @@ func ExpectedReply(request wire.Message) (_ Priority, bytes int) {
 		}
 	case *wire.Fetch:
 		return Small, proofBytes + min(int(m.MaxBytes), wire.PieceBytes)
-	case *wire.FetchBytes, *wire.Log, *wire.Locate:
+	case *wire.FetchBytes, *wire.Log, *wire.Locate, *wire.AskSample:
 		return Small, proofBytes
 	case *wire.FetchPiece:
 		if m.ForCache {

@@ -75,6 +75,8 @@ type Status struct {
 	Full      bool   // it has no room for a block of the largest size
 	Seats     []SeatStatus
 	Holes     []proof.Ref // the first revisions in its seats whose proofs it has found damaged, and still lacks
+	// ScrubSeconds is how long ago the last scrub began that went through its whole store, rounded up. It is zero if none has yet.
+	ScrubSeconds uint32
 }
 
 func (m *Status) Code(c *codec.Coder) {
@@ -84,6 +86,7 @@ func (m *Status) Code(c *codec.Coder) {
 	c.Bool(&m.Full)
 	codec.List(c, &m.Seats, MaxSeats)
 	codec.List(c, &m.Holes, MaxHoles)
+	codec.Uint(c, &m.ScrubSeconds)
 }
 
 // A Backlog is the repair that a peer has before it, and how fast that goes.

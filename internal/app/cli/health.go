@@ -5,98 +5,11 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
 )
-
-type whereCommand struct {
-	Name string `arg:"" help:"The name of a block or a folder."`
-}
-
-// Help is shown by --help.
-func (*whereCommand) Help() string {
-	return `For a folder, a file is "lost" if no present member has just shown one of its blocks, and "short" if only some have. ` +
-		`It is "unknown" in place of "lost" if members were too busy, too slow, out of reach or still taking over, or are still trying to fetch the block; try again later. ` +
-		`With --json, "lost" has the unknown files too, and "unknown" names them again. None of these changes the exit code.`
-}
-
-// maxNamesShown bounds the list of files that are short of copies, since one dead peer puts most of a folder on it.
-const maxNamesShown = 20
-
-func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
-	return g.connect(func(c *client.Client) error {
-		locator := c.Locator()
-		first, cancel := g.bound(ctx)
-		defer cancel()
-		w, err := locator.Where(first, cmd.Name, client.WhereOptions{})
-		if err != nil {
-			return err
-		}
-		if w.Gap {
-			warnOfGap(w.Revision)
-		}
-		if w.Unconfirmed {
-			warn("too few members confirm that revision %v is the newest", w.Revision)
-		}
-		h, err := archive.New(c, g.timeout()).Where(ctx, locator, cmd.Name, w)
-		if err != nil {
-			return err
-		} else if w.Deleted {
-			return g.print(w, "block %.12s is deleted; revision %v, which says so, is %s", w.Block, w.Revision, heldBy(w))
-		} else if h == nil {
-			return g.print(w, "revision %v of block %.12s is %s", w.Revision, w.Block, heldBy(w))
-		}
-		if len(h.Unknown) > 0 {
-			warn("some members were too busy, too slow, out of reach or still fetching, so it is unknown whether %d of the files or listings are lost; try again later", len(h.Unknown))
-		}
-		// A folder is held no better than its weakest block, so the seats are that block's.
-		weakest := *h.Weakest
-		weakest.Revision, weakest.Gap, weakest.Unconfirmed = w.Revision, w.Gap, w.Unconfirmed
-		return g.print(struct {
-			client.Whereabouts
-			*archive.Holdings
-			ExactLost    [][]byte `json:"lost_base64,omitempty"`
-			ExactUnknown [][]byte `json:"unknown_base64,omitempty"`
-			ExactAtRisk  [][]byte `json:"at_risk_base64,omitempty"`
-			ExactWeakest []byte   `json:"weakest_base64,omitempty"`
-		}{weakest, h, allExact(h.Lost), allExact(h.Unknown), allExact(h.AtRisk), exact(h.WeakestName)}, "revision %v is a folder of %d blocks; %d files or listings are lost or out of reach, and %d are short of copies\n%s%sits weakest block, part of %s, is %s",
-			w.Revision, h.Checked, len(h.Lost), len(h.AtRisk), lostNames(h), someNames("short", h.AtRisk, maxNamesShown), printable(h.WeakestName), heldBy(&weakest))
-	})
-}
-
-func heldBy(w *client.Whereabouts) string {
-	var seats []string
-	for _, id := range w.Holders {
-		seats = append(seats, id.Short()+"\tholds it")
-	}
-	for _, m := range w.Missing {
-		seats = append(seats, m.Peer.Short()+"\t"+m.Reason)
-	}
-	return fmt.Sprintf("held by %d of the %d members of term %d\n%s", len(w.Holders), len(w.Cohort), w.Term, columns(seats))
-}
-
-// lostNames has a line for each file or listing with a block that no member shows.
-func lostNames(h *archive.Holdings) string {
-	lost := slices.DeleteFunc(slices.Clone(h.Lost), func(name string) bool {
-		_, unknown := slices.BinarySearch(h.Unknown, name)
-		return unknown
-	})
-	return someNames("lost", lost, len(lost)) + someNames("unknown", h.Unknown, len(h.Unknown))
-}
-
-func someNames(label string, names []string, most int) (lines string) {
-	for i, name := range names {
-		if i == most {
-			return lines + fmt.Sprintf("%-6s and %d more, which --json lists\n", label, len(names)-i)
-		}
-		lines += fmt.Sprintf("%-6s %s\n", label, printable(name))
-	}
-	return lines
-}
 
 type findingsCommand struct{}
 
@@ -146,8 +59,17 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 			fmt.Sprintf("cohorts\t%d%s%s", s.Cohorts, also(s.InHandover, "in handover"), also(s.Incomplete, "incomplete")),
 			fmt.Sprintf("revisions\t%d", s.Revisions),
 			"repair backlog\t" + outlook(s),
+			"oldest scrub\t" + oldestScrub(s),
 		}))
 	})
+}
+
+// oldestScrub says how long rot may have gone unnoticed.
+func oldestScrub(s *client.Status) string {
+	if s.ScrubSeconds == nil {
+		return "no peer has finished one yet"
+	}
+	return fmt.Sprintf("began %v ago%s", time.Duration(*s.ScrubSeconds)*time.Second, also(s.Unscrubbed, "peers have not finished their first"))
 }
 
 func outlook(s *client.Status) string {

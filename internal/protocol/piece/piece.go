@@ -29,7 +29,7 @@ func Cut(p *proof.Proposal, content []byte) []*wire.Piece {
 		bytes := content[i*wire.PieceBytes : min((i+1)*wire.PieceBytes, len(content))]
 		pieces[i] = &wire.Piece{Proposal: *p, Hashes: hashes, Bytes: bytes}
 		if hashes != nil {
-			hashes[i] = hashOf(i, bytes)
+			hashes[i] = hashAt(i*wire.PieceBytes, bytes)
 		}
 	}
 	return pieces
@@ -45,15 +45,15 @@ func Matches(p *wire.Piece, ref proof.Ref, index int) bool {
 	case count == 1:
 		return len(p.Hashes) == 0 && p.Proposal.CheckContent(p.Bytes) == nil
 	}
-	return len(p.Hashes) == count && join(p.Hashes, guts.FlagRoot) == p.Proposal.Content && hashOf(index, p.Bytes) == p.Hashes[index]
+	return len(p.Hashes) == count && join(p.Hashes, guts.FlagRoot) == p.Proposal.Content && hashAt(index*wire.PieceBytes, p.Bytes) == p.Hashes[index]
 }
 
-// hashOf returns the chaining value of the subtree over one piece.
-func hashOf(index int, bytes []byte) proof.Hash {
+// hashAt returns the chaining value of the subtree over the bytes at an offset.
+func hashAt(offset int, bytes []byte) proof.Hash {
 	const stride = guts.MaxSIMD * guts.ChunkSize
 	hashes := make([]proof.Hash, 0, wire.PieceBytes/stride)
 	for at := 0; at < len(bytes); at += stride {
-		chunk := uint64(index*wire.PieceBytes+at) / guts.ChunkSize
+		chunk := uint64(offset+at) / guts.ChunkSize
 		hashes = append(hashes, output(guts.CompressSlice(bytes[at:min(at+stride, len(bytes))], &guts.IV, chunk, 0)))
 	}
 	return join(hashes, 0)

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -21,31 +22,70 @@ const (
 	scrubNote  = "repair/scrub"
 	// A restart repeats at most this much scrubbing.
 	noteScrubEvery = 30 * time.Second
+	// A small store is scrubbed whole in every round. So that an idle peer's disk can rest, that is noted once in so many
+	// periods of auditing, and a restart can make the last scrub seem older by as much.
+	notePassEvery = 60
 )
 
-// A scrubber is how far scrubbing has got.
+// A scrubPlace is how far scrubbing has got. A pass is one scrub of the whole store.
+type scrubPlace struct {
+	after     proof.Ref
+	began     proof.Time // when the present pass did
+	completed proof.Time // when the last pass began that has reached the end; zero if none has
+}
+
+func (p *scrubPlace) Code(c *codec.Coder) {
+	p.after.Code(c)
+	codec.Uint(c, &p.began)
+	codec.Uint(c, &p.completed)
+}
+
 type scrubber struct {
-	after proof.Ref
-	noted time.Time // when after was last read from the store, or written to it
+	scrubPlace
+	saved scrubPlace
+	noted time.Time                  // when saved was last read from the store, or written to it
+	last  atomic.Pointer[proof.Time] // completed, for other goroutines; nil until the first round
+}
+
+// savedScrub returns the place that the store has kept. With none that can be read, a new pass begins.
+func (r *Repairer) savedScrub() (p scrubPlace) {
+	if note, err := r.cfg.Store.Note(scrubNote); err != nil || codec.Decode(note, &p) != nil {
+		return scrubPlace{}
+	}
+	return p
+}
+
+// scrubSeconds returns [wire.Status.ScrubSeconds].
+func (r *Repairer) scrubSeconds() uint32 {
+	completed := r.scrubber.last.Load()
+	if completed == nil {
+		completed = new(r.savedScrub().completed)
+	}
+	if *completed == 0 {
+		return 0
+	}
+	return uint32(max(r.cfg.Now().Sub(completed.Std()), 0)/time.Second) + 1
 }
 
 // Scrub reads the next few revisions from disk and checks them in full.
 // Its place is kept in the store.
 func (r *Repairer) Scrub(rpc.Link) (time.Duration, error) {
-	wait, start := r.jitter(r.genesis.Timing.Audit.Std()), r.cfg.Now()
+	period := r.genesis.Timing.Audit.Std()
+	wait, start := r.jitter(period), r.cfg.Now()
 	s := &r.scrubber
 	if s.noted.IsZero() {
-		note, err := r.cfg.Store.Note(scrubNote)
-		if err != nil || codec.Decode(note, &s.after) != nil {
-			s.after = proof.Ref{}
-		}
-		s.noted = start
+		s.saved, s.noted = r.savedScrub(), start
+		s.scrubPlace = s.saved
 	}
-	from := s.after
+	if s.after.IsZero() {
+		s.began = proof.At(start)
+	}
 	pages, err := r.scrubOn()
-	if s.after != from && start.Sub(s.noted) >= noteScrubEvery {
-		err = errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&s.after)))
-		s.noted = start
+	s.last.Store(new(s.completed))
+	moved := s.after != s.saved.after && start.Sub(s.noted) >= noteScrubEvery
+	if moved || s.completed.Std().Sub(s.saved.completed.Std()).Abs() >= notePassEvery*period {
+		err = errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&s.scrubPlace)))
+		s.saved, s.noted = s.scrubPlace, start
 	}
 	return wait*time.Duration(pages) + r.cfg.Pacer.Worked(start, r.cfg.Now()), err
 }
@@ -61,7 +101,9 @@ func (r *Repairer) scrubOn() (pages int, err error) {
 		for _, e := range suspects {
 			err = errors.Join(err, r.scrub(e))
 		}
-		s.after = next
+		if s.after = next; next.IsZero() {
+			s.completed = s.began
+		}
 		if err != nil || next.IsZero() || pages == scrubPages {
 			return pages, err
 		}

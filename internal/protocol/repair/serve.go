@@ -48,6 +48,8 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.serveBlocks(m))
 	case *wire.CopyPiece:
 		return reply(r.servePiece(m))
+	case *wire.AskSample:
+		return reply(r.serveSample(m))
 	case *wire.Challenge:
 		return reply(r.serveChallenge(m))
 	case *wire.Errand:

@@ -109,6 +109,7 @@ func (r *Repairer) Status() (*wire.Status, error) {
 		Bytes:     uint64(usage.Bytes),
 		Full:      r.cfg.Store.Full(),
 	}
+	s.ScrubSeconds = r.scrubSeconds()
 	routes := r.cfg.Seats.Routes()
 	for _, route := range routes[:min(len(routes), wire.MaxSeats)] {
 		prefix := route.Charter.Prefix

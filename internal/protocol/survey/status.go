@@ -46,6 +46,12 @@ type Status struct {
 	// Seconds estimates when the others will be in place. It is nil until most of them are under way.
 	Seconds *float64 `json:"repair_seconds"`
 
+	// ScrubSeconds is the age of the oldest of the seated peers' last completed scrubs, counted from its beginning. Those peers have
+	// read and hashed all that they hold since then. It is their own word, and nil if none has completed one.
+	ScrubSeconds *uint32 `json:"oldest_scrub_seconds"`
+	// Unscrubbed counts the seated peers that have answered, and have yet to complete their first scrub.
+	Unscrubbed int `json:"peers_unscrubbed"`
+
 	Coverage
 	CutShort bool           `json:"cut_short"` // the time ran out before every peer had had its chance to answer
 	Unsaved  bool           `json:"-"`         // see [Surveyor]
@@ -130,6 +136,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 			if !peer.seated {
 				return new(wire.Status)
 			}
+			status.tallyScrub(reply.ScrubSeconds)
 			return part.narrow(reply)
 		})
 	}
@@ -176,6 +183,14 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	status.Unsaved = s.Unsaved
 	status.Verdict = Judge(g, status)
 	return status, nil
+}
+
+func (s *Status) tallyScrub(seconds uint32) {
+	if seconds == 0 {
+		s.Unscrubbed++
+	} else if s.ScrubSeconds == nil || seconds > *s.ScrubSeconds {
+		s.ScrubSeconds = &seconds
+	}
 }
 
 func (s *Status) readLedger(l *ledger) {

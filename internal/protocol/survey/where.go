@@ -1,12 +1,14 @@
 package survey
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -19,7 +21,7 @@ type Whereabouts struct {
 	Revision proof.Revision `json:"revision"`
 	Term     proof.Term     `json:"term"`
 	Cohort   []proof.Key    `json:"cohort"`
-	Holders  []proof.Key    `json:"holders"`       // members that have just sent the proof and matching bytes
+	Holders  []proof.Key    `json:"holders"`       // members that have just sent the proof, and matching bytes or a sample of them
 	Missing  []Missing      `json:"missing"`       // the other members
 	Gap      bool           `json:"gap,omitempty"` // lost terms may have held a newer revision
 	// Deleted says that the revision is a tombstone, so that what is held is only the order to delete.
@@ -29,16 +31,12 @@ type Whereabouts struct {
 
 	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
 	Data    []byte     `json:"-"` // if holders were asked to send it, and one has
-	// CutShort says that finding no holder shows nothing. More than f members were too slow or too busy,
+	// Unknown says that no holder was found, and that this proves no loss: some member is unheard, or the cohort still waits for earlier terms.
+	Unknown bool `json:"-"`
+	// CutShort says that the search itself has failed. More than f members were too slow or too busy,
 	// or it found no holder and the call's own time ran out on a member that is known to be there.
 	CutShort bool `json:"-"`
-	// Unheard says that some member is there, but was too busy or too slow to show what it has. It may hold the block, or be lying.
-	// It is also set if more than f members have not said what they have, whatever the reason, or show no proof of the revision and do not vouch that there is none.
-	// For an expected block with no holder, a member that has only the proof counts among those until it reports the loss, since it may be fetching the bytes.
-	Unheard bool `json:"-"`
-	// ReportedLost says that an expected block has no holder, and that more than f members report its loss. Unheard is then never set.
-	ReportedLost bool `json:"-"`
-	// Doubtful says that all the holders could be lying, and that nobody has checked their bytes.
+	// Doubtful says that all the holders could be lying, and that only samples of their bytes were checked.
 	Doubtful bool `json:"-"`
 }
 
@@ -46,6 +44,18 @@ type Whereabouts struct {
 type Missing struct {
 	Peer   proof.Key `json:"peer"`
 	Reason string    `json:"reason"`
+	// Unheard says that it may yet turn out to hold the revision. It has not answered, vouches for nothing, or is still fetching the bytes.
+	Unheard bool `json:"unheard,omitempty"`
+}
+
+// Unheard returns the members that may yet turn out to hold the revision.
+func (w *Whereabouts) Unheard() (peers []proof.Key) {
+	for _, m := range w.Missing {
+		if m.Unheard {
+			peers = append(peers, m.Peer)
+		}
+	}
+	return peers
 }
 
 // A showing is what one member sent when asked for its newest copy.
@@ -55,15 +65,16 @@ type showing struct {
 	proven proof.Verified // zero if it sent no valid proof
 	best   proof.Verified // the highest that it has proved in this answer or an earlier one
 	lost   proof.Revision // the highest whose proof it says that it has lost
+	sample *wire.Sample   // its answer, if it was asked for one
+	sound  bool           // that sample matches the proof
 }
 
 // WhereOptions adjust a search for holders. The zero value has every member send its newest copy.
 type WhereOptions struct {
 	Revision proof.Revision // look for this one and not the newest
-	// NoBytes takes members at their word that they have the bytes, unless all that say so could be lying.
-	// It saves a copy from each member, which for a folder would be seven times its size; with it, where took 0.3 s for 1,502
-	// blocks. It is off because a member's word shows less than its bytes. Set it when many blocks are to be looked up. See
-	// journal/verdict.md.
+	// NoBytes has each member hash its copy and send one leaf of it, of the asker's choosing, unless all that do so could be lying.
+	// It saves a copy from each member, which for a folder would be seven times its size. It is off because a liar who keeps a part
+	// of a block passes as often as the leaf falls in that part. Set it when many blocks are to be looked up. See journal/holding.md.
 	NoBytes bool
 	// LeaveDoubt does not ask for the bytes even then, and sets Doubtful. It is for a caller that must not have many copies come at once.
 	// Its gain was not measured by itself. It is off because the caller must then settle the doubt, as the search of a folder does.
@@ -78,11 +89,12 @@ type WhereOptions struct {
 // Only for a block that nobody else holds does it wait for such a peer again.
 type Finder struct {
 	Surveyor
+	Secret proof.Hash // picks the samples, so members must not be able to guess it
+
 	looked sync.Map // has each proof.Prefix whose cohort has been looked up
 	alive  sync.Map // of each proof.Key that has been asked, whether it has ever answered
 	failed sync.Map // of each proof.Key that has failed to answer, when it last did
 	slow   sync.Map // has each proof.Key that has once been too slow
-	losses lossReports
 }
 
 func (s *Finder) route(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
@@ -139,38 +151,28 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	if !best.IsZero() && best.Ref() == newest {
 		w.Content, w.Deleted = best.Proof().Proposal.Content, best.Proof().Proposal.Deleted
 	}
-	unheard, mute, interrupted := 0, 0, false
-	var wanting []proof.Contact // have the proof, and say that they lack the bytes
+	givenUp, interrupted := 0, false
 	for i, m := range route.Charter.Members {
-		w.Cohort, unheard = append(w.Cohort, m.ID), unheard+count(shown[i].givenUp())
-		mute += count(shown[i].head == nil || !shown[i].head.Open && (shown[i].proven.IsZero() || newest.Revision.After(shown[i].proven.Revision())))
-		if sh := shown[i]; !sh.proven.IsZero() && sh.proven.Ref() == newest && !sh.head.Held {
-			wanting = append(wanting, route.Contact(i))
+		sh := shown[i]
+		w.Cohort, givenUp = append(w.Cohort, m.ID), givenUp+count(sh.givenUp())
+		if alive, _ := s.alive.Load(m.ID); alive == true && sh.err == errOutOfTime {
+			interrupted = true
 		}
-		if alive, _ := s.alive.Load(m.ID); alive == true {
-			interrupted = interrupted || shown[i].err == errOutOfTime
-			w.Unheard = w.Unheard || shown[i].givenUp() || errors.Is(shown[i].err, rpc.ErrUnreachable)
-		}
-		if lost := shown[i].lost; lost.After(newest.Revision) {
-			w.Missing = append(w.Missing, Missing{m.ID, fmt.Sprintf("has lost the proof of the later revision %v", lost)})
-		} else if reason := shown[i].lacks(newest, o.NoBytes); reason != "" {
-			w.Missing = append(w.Missing, Missing{m.ID, reason})
+		if sh.lost.After(newest.Revision) {
+			w.Missing = append(w.Missing, Missing{Peer: m.ID, Reason: fmt.Sprintf("has lost the proof of the later revision %v", sh.lost)})
+		} else if reason := sh.lacks(newest, o.NoBytes); reason != "" {
+			w.Missing = append(w.Missing, Missing{m.ID, reason, sh.unheard(newest, w.Term)})
 		} else {
 			if w.Holders = append(w.Holders, m.ID); !o.NoBytes { // or nobody has checked them
-				w.Data = shown[i].head.Copy.Bytes
+				w.Data = sh.head.Copy.Bytes
 			}
 		}
 	}
 	faults := s.Verifier.Genesis().Faults()
-	w.CutShort = unheard > faults || interrupted && len(w.Holders) == 0
-	if o.Expected && len(w.Holders) == 0 && len(wanting) > 0 && !w.CutShort {
-		// A handover brings only proofs. The bytes follow from former members, whom the new ones know and we do not.
-		reporting := s.losses.reporting(link, wanting, newest, faults)
-		mute, w.ReportedLost = mute+len(wanting)-reporting, reporting > faults
-	}
-	w.Unheard = (w.Unheard || mute > faults) && !w.ReportedLost
+	w.Unknown = len(w.Holders) == 0 && (len(w.Unheard()) > 0 || route.Charter.Incomplete())
+	w.CutShort = givenUp > faults || interrupted && len(w.Holders) == 0
 	if w.CutShort && len(w.Holders) == 0 && !o.Expected {
-		return nil, fmt.Errorf("%w: %d of the %d members were too slow or too busy, so it is not known who holds the block", quorum.ErrRefused, unheard, len(shown))
+		return nil, fmt.Errorf("%w: %d of the %d members were too slow or too busy, so it is not known who holds the block", quorum.ErrRefused, givenUp, len(shown))
 	}
 	w.Doubtful = o.NoBytes && len(w.Holders) > 0 && len(w.Holders) <= faults
 	if w.Doubtful && !o.LeaveDoubt {
@@ -330,10 +332,20 @@ func (s *Finder) collect(link rpc.Link, route *wire.Route, query wire.Query, sea
 // askForCopy asks one member, notes in into what it shows, and calls done once. A long copy is asked for only when its proof has come. The member is
 // then known to be there, so it is allowed the long pauses of a connection that shares a slow line with six others.
 func (s *Finder) askForCopy(p *poller, member proof.Contact, query wire.Query, into *showing, done func()) {
-	take := func(sh showing) {
+	finish := func(sh showing) {
 		sh.best = higher(into.best, sh.proven)
 		*into = sh
 		done()
+	}
+	take := func(sh showing) {
+		if sh.proven.IsZero() || sh.head.Copy.Proof.Proposal.Size == 0 || sh.head.Held && query.MaxBytes > 0 {
+			finish(sh)
+			return
+		}
+		if into.best = higher(into.best, sh.proven); !sh.head.Held {
+			*into = sh // it has answered, whatever becomes of the next question
+		}
+		s.askForSample(p, member, sh, finish)
 	}
 	first := query
 	first.MaxBytes = min(query.MaxBytes, shortCopyBytes)
@@ -350,6 +362,24 @@ func (s *Finder) askForCopy(p *poller, member proof.Contact, query wire.Query, i
 			}
 			take(s.examine(a, query, p.link.Now()))
 		}).timeout = copyTime
+	})
+}
+
+// askForSample has a member that has shown a proof hash its copy and send a leaf of it, or say whether it is still fetching one.
+func (s *Finder) askForSample(p *poller, member proof.Contact, sh showing, take func(showing)) {
+	ref := sh.proven.Ref()
+	pick := proof.Digest("lanternpost/sample", &s.Secret, &member.ID, &ref)
+	request := &wire.AskSample{Ref: ref, Leaf: binary.BigEndian.Uint32(pick[:])}
+	p.ask(member, request, rpc.Forever, func(a rpc.Answer) {
+		if errors.Is(a.Err, rpc.ErrUnreachable) {
+			a.Err = errCopyStalled
+		}
+		if sample, err := rpc.As[*wire.Sample](a); err == nil {
+			sh.sample, sh.sound = sample, piece.SampleMatches(sample, &sh.proven.Proof().Proposal, request.Leaf)
+		} else if sh.head.Held {
+			sh = showing{err: err}
+		}
+		take(sh)
 	})
 }
 
@@ -414,6 +444,20 @@ func (sh showing) givenUp() bool {
 	return sh.err == errOutOfTime || sh.err == errTooSlow || sh.err == errCopyStalled || errors.Is(sh.err, wire.ErrBusy)
 }
 
+// unheard reports whether a member that does not show ref has left it open whether it has it, or can still get it.
+// A silent liar looks just like a silent holder, so no number of denials by the others settles that.
+func (sh showing) unheard(ref proof.Ref, term proof.Term) bool {
+	switch {
+	case sh.head == nil || errors.Is(sh.err, rpc.ErrUnreachable):
+		return true
+	case sh.proven.IsZero() || sh.proven.Ref() != ref:
+		return sh.head.Standing != wire.Standing{Term: term, Open: true}
+	case sh.sample != nil:
+		return sh.sample.Fetching || sh.sound
+	}
+	return !sh.head.Copy.HasBytes()
+}
+
 // lacks says why sh does not show ref, or nothing if it does.
 func (sh showing) lacks(ref proof.Ref, noBytes bool) string {
 	switch {
@@ -437,8 +481,14 @@ func (sh showing) lacks(ref proof.Ref, noBytes bool) string {
 		return fmt.Sprintf("shows only the older revision %v%s", sh.proven.Revision(), sh.excuse())
 	case sh.proven.Ref() != ref:
 		return "shows the other side of a fork"
-	case noBytes && sh.head.Held:
+	case noBytes && (sh.sound || sh.head.Copy.Proof.Proposal.Size == 0):
 		return ""
+	case sh.sample != nil && sh.sample.Fetching:
+		return "has the proof, but not the bytes yet"
+	case sh.sample != nil && len(sh.sample.Bytes) == 0:
+		return "has the proof, but not the bytes"
+	case sh.sample != nil && !sh.sound:
+		return "sends bytes that do not match the proof"
 	case !sh.head.Copy.HasBytes() && sh.head.Held:
 		return "says that it has the bytes, but does not send them"
 	case !sh.head.Copy.HasBytes():

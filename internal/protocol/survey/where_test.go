@@ -2,12 +2,13 @@ package survey
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -39,6 +40,17 @@ func (s *scarce) finder() *Finder {
 
 func (s *scarce) isHolder(member proof.Contact) bool { return s.first.Charter.Seat(member.ID) == 0 }
 
+// answer is head for a query, and otherwise the sample that goes with it.
+func (s *scarce) answer(member proof.Contact, request wire.Message) wire.Message {
+	head := s.head(member, request)
+	if ask, ok := request.(*wire.AskSample); ok && head.Held {
+		return piece.Sample(s.data, ask.Leaf)
+	} else if ok {
+		return new(wire.Sample)
+	}
+	return head
+}
+
 func (s *scarce) head(member proof.Contact, request wire.Message) *wire.Head {
 	p, held := s.first, s.othersHold
 	if s.isHolder(member) {
@@ -57,14 +69,14 @@ func (s *scarce) linkWith(limit time.Duration, prompt int, later rpctest.Script)
 		if prompt -= count(s.isHolder(to)); prompt < 0 && s.isHolder(to) {
 			return later(to, request)
 		}
-		return s.head(to, request), 10 * time.Millisecond
+		return s.answer(to, request), 10 * time.Millisecond
 	})
 	link.Moving = true
 	return link
 }
 
 func (s *scarce) trickle(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-	return s.head(to, request), time.Hour
+	return s.answer(to, request), time.Hour
 }
 
 func TestWhereKeepsAProofWhoseCopyDoesNotFollow(t *testing.T) {
@@ -96,7 +108,7 @@ func TestWhereIsCutShortIfTheTimeRunsOutOnTheOnlyHolder(t *testing.T) {
 		t.Errorf("its copy is on the way: %v, %+v", err, got)
 	}
 	finder, chunk := s.finder(), WhereOptions{Expected: true, NoBytes: true}
-	for _, prompt := range []int{2, 1, 0} { // at last even its proof waits behind its copies
+	for _, prompt := range []int{3, 2, 1, 0} { // at last even its proof waits behind its copies
 		if got := must(where(finder, 5*time.Second, prompt, chunk)); !got.CutShort {
 			t.Errorf("after %d prompt answers: %+v", prompt, got.Missing)
 		}
@@ -105,7 +117,7 @@ func TestWhereIsCutShortIfTheTimeRunsOutOnTheOnlyHolder(t *testing.T) {
 	if got := must(where(s.finder(), time.Second, 0, chunk)); got.CutShort {
 		t.Errorf("it has never answered: %+v", got.Missing)
 	}
-	if got := must(where(finder, 24*time.Hour, 2, chunk)); got.CutShort {
+	if got := must(where(finder, 24*time.Hour, 3, chunk)); got.CutShort {
 		t.Errorf("there is no timeout: %+v", got.Missing)
 	}
 }
@@ -130,7 +142,7 @@ func TestMembersThatAreBusyDoNotShowThatABlockIsLost(t *testing.T) {
 				if s.first.Charter.Seat(to.ID) >= busy {
 					return nil, rpctest.Never
 				} else if q, ok := request.(*wire.Query); ok && q.MaxBytes == shortCopyBytes {
-					return s.head(to, request), time.Millisecond
+					return s.answer(to, request), time.Millisecond
 				}
 				return wire.Fail(wire.ErrBusy), time.Millisecond
 			})
@@ -169,7 +181,7 @@ func TestABlockIsNotLostBecauseItsOnlyHolderIsBusyOnce(t *testing.T) {
 		if refusals--; refusals == 0 {
 			return wire.Fail(wire.ErrBusy), 0
 		}
-		return s.head(to, request), 0
+		return s.answer(to, request), 0
 	})
 	if got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true})); len(got.Holders) == 0 && !got.CutShort {
 		t.Errorf("no holder is found, and the only one %s", got.Missing[0].Reason)
@@ -188,19 +200,19 @@ func TestAMemberThatStaysBusyLeavesALossUnknownAndCannotWithholdTheAnswer(t *tes
 				return wire.Fail(wire.ErrBusy), took
 			})
 			got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true}))
-			if spent := link.Now().Sub(s.Now.Std()); !got.Unheard || got.CutShort || spent > time.Minute {
+			if spent := link.Now().Sub(s.Now.Std()); !got.Unknown || got.CutShort || spent > time.Minute {
 				t.Errorf("within %v, with a second refusal after %v, it takes %v to find %+v", limit, next, spent, got)
 			}
 		}
 	}
-	// Here the others vouch that they have nothing. With the proof they might be fetching, and a report of the loss would settle it by itself.
+	// Here the others vouch that they have nothing, and the only holder is stopped.
 	dead := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
 		if s.isHolder(to) {
 			return nil, rpctest.Never
 		}
 		return &wire.Head{Standing: wire.Standing{Term: s.first.Charter.Term, Open: true}}, time.Millisecond
 	})
-	if got := must(s.finder().Where(dead, s.block, proof.Revision{}, WhereOptions{Expected: true})); got.Unheard {
+	if got := must(s.finder().Where(dead, s.block, proof.Revision{}, WhereOptions{Expected: true})); !got.Unknown || len(got.Unheard()) != 1 {
 		t.Errorf("it has never answered: %+v", got)
 	}
 }
@@ -240,8 +252,8 @@ func TestAFewDenialsMakeABlockNeitherAbsentNorKnownToBeLost(t *testing.T) {
 				t.Errorf("%d deny the block: %v", deniers, err)
 			}
 			got := must(finder.Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true}))
-			if got.Unheard != (deniers < 5) || got.CutShort {
-				t.Errorf("%d deny the chunk: unheard is %v, and cut short is %v", deniers, got.Unheard, got.CutShort)
+			if got.Unknown != (deniers < 7) || len(got.Unheard()) != 7-deniers || got.CutShort {
+				t.Errorf("%d deny the chunk: unknown is %v, and cut short is %v", deniers, got.Unknown, got.CutShort)
 			}
 		}
 	}
@@ -255,7 +267,7 @@ func TestAnOlderCopyDoesNotKeepTheHolderOfAKnownRevisionFromBeingAskedAgain(t *t
 		if refusals--; refusals == 0 {
 			return wire.Fail(wire.ErrBusy), 0
 		}
-		return s.head(to, request), 0
+		return s.answer(to, request), 0
 	})
 	if got := must(s.finder().Where(link, s.block, s.second.Proposal.Revision, WhereOptions{})); len(got.Holders) != 1 {
 		t.Errorf("the only holder of revision %v %s", got.Revision, got.Missing[0].Reason)
@@ -272,7 +284,7 @@ func TestMembersThatAreTakingOverDoNotShowThatAChunkIsLost(t *testing.T) {
 		}
 		return &wire.Head{Standing: wire.Standing{Term: s.first.Charter.Term, Open: seat < 4}}, time.Millisecond
 	})
-	if got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true})); !got.Unheard && !got.CutShort {
+	if got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true})); !got.Unknown && !got.CutShort {
 		t.Errorf("the chunk is taken for lost: %+v", got.Missing)
 	}
 }
@@ -285,7 +297,7 @@ func TestAnOlderCopyDoesNotKeepADoubtedHolderFromBeingAskedAgain(t *testing.T) {
 		if refusals--; refusals == 0 {
 			return wire.Fail(wire.ErrBusy), 0
 		}
-		return s.head(to, request), 0
+		return s.answer(to, request), 0
 	})
 	if got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{NoBytes: true})); len(got.Holders) != 1 {
 		t.Errorf("the only holder of revision %v %s", got.Revision, got.Missing[0].Reason)
@@ -305,7 +317,7 @@ func TestOlderProofsOfMembersThatAreTakingOverDoNotShowALoss(t *testing.T) {
 		head.Open = seat < 4
 		return head, time.Millisecond
 	})
-	if got := must(s.finder().Where(link, s.block, s.second.Proposal.Revision, WhereOptions{Expected: true})); !got.Unheard && !got.CutShort {
+	if got := must(s.finder().Where(link, s.block, s.second.Proposal.Revision, WhereOptions{Expected: true})); !got.Unknown && !got.CutShort {
 		t.Errorf("the revision is taken for lost: %+v", got.Missing)
 	}
 }
@@ -319,54 +331,61 @@ func TestAMemberThatMissedItsFirstQueryIsAskedForWhatNobodyElseHolds(t *testing.
 	must(finder.Where(away, s.block, proof.Revision{}, chunk))
 	s.othersHold = false
 	back := rpctest.NewLink(s.Now.Std().Add(time.Hour), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-		return s.head(to, request), time.Millisecond
+		return s.answer(to, request), time.Millisecond
 	})
-	if got := must(finder.Where(back, s.block, proof.Revision{}, chunk)); len(got.Holders) == 0 && !got.Unheard && !got.CutShort {
+	if got := must(finder.Where(back, s.block, proof.Revision{}, chunk)); len(got.Holders) == 0 && !got.Unknown && !got.CutShort {
 		t.Errorf("the block is taken for lost, since its holder %s", got.Missing[0].Reason)
 	}
 }
 
-// Every member has the proof and not the bytes, as after a handover. Each letter says what one seat does when it is asked for its findings.
-func TestAChunkThatMembersAreStillFetchingIsUnknownUntilTheyReportItsLoss(t *testing.T) {
+// Every member shows the proof. Each letter says what one seat then does.
+func TestAChunkIsLostOnlyIfEveryMemberShowsThatItLacksIt(t *testing.T) {
 	s := newScarce()
-	ref, other := s.first.Proposal.Ref(), s.second.Proposal.Ref()
-	var full []findings.Finding
-	for i := range findings.MaxPerKind {
-		full = append(full, findings.Finding{Kind: findings.Loss, Ref: proof.Ref{Block: proof.BlockID{1, byte(i)}}})
-	}
-	books := map[byte][]findings.Finding{
-		'.': {{Kind: findings.Loss, Ref: other}, {Kind: findings.Corruption, Ref: ref}, {Kind: findings.Loss, Ref: ref, Resolved: true}},
-		'L': {{Kind: findings.Loss, Ref: ref}},
-		'O': {{Kind: findings.Loss}}, // it has more than it can list
-		'F': full,                    // others have made way since the ledger got them
-	}
-	for seats, unknown := range map[string]bool{
-		".......": true, "LL.....": true, "OF.....": true, "sss....": true, // s is silent about its findings
-		"LLLLL..": false, "LLLLLss": false, "LOF....": false,
-		"LLLLLbb": false, // b is busy, whatever it is asked
+	rotten := slices.Clone(s.data)
+	rotten[500_000]++
+	for seats, want := range map[string]struct{ holders, unheard int }{
+		"HHHHHHH": {7, 0}, // H holds it
+		"RRRRRRR": {0, 0}, // R believes that it does, and finds it rotten when it looks
+		"WWWWHHH": {3, 0}, // W sends what it has, which is wrong
+		"GGGGGRW": {0, 0}, // G has given up fetching it
+		"FFFFFFF": {0, 7}, // F is still fetching it, as after a handover
+		"GGGGGGF": {0, 1},
+		"GGGGGss": {0, 2}, // s is silent after its proof
+		"GGGGGbb": {0, 2}, // b is busy, whatever it is asked
+		"GGGGGGd": {0, 1}, // d is dead
 	} {
-		asked := make(map[proof.Key]int)
+		leaves := make(map[uint32]bool)
 		link := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 			does := seats[s.first.Charter.Seat(to.ID)]
-			if _, query := request.(*wire.Query); does == 'b' {
+			data := map[byte][]byte{'H': s.data, 'W': rotten}[does]
+			query, _ := request.(*wire.Query)
+			switch {
+			case does == 'b':
 				return wire.Fail(wire.ErrBusy), time.Millisecond
-			} else if query {
-				return &wire.Head{Standing: wire.Standing{Term: s.first.Charter.Term, Open: true}, Revision: ref.Revision, Copy: &wire.Copy{Proof: *s.first}}, time.Millisecond
-			} else if asked[to.ID]++; does == 's' {
+			case does == 'd', does == 's' && query == nil:
 				return nil, rpctest.Never
+			case query != nil:
+				head := &wire.Head{Standing: wire.Standing{Term: s.first.Charter.Term, Open: true}, Revision: s.first.Proposal.Revision, Copy: &wire.Copy{Proof: *s.first}}
+				whole := query.MaxBytes >= s.first.Proposal.Size
+				if head.Held = data != nil || does == 'R' && !whole; whole {
+					head.Copy.Bytes = data
+				}
+				return head, time.Millisecond
+			case data == nil:
+				return &wire.Sample{Fetching: does == 'F'}, time.Millisecond
 			}
-			return &wire.Findings{Findings: books[does]}, time.Millisecond
+			leaf := request.(*wire.AskSample).Leaf
+			leaves[leaf] = true
+			return piece.Sample(data, leaf), time.Millisecond
 		})
-		finder := s.finder()
 		for _, noBytes := range []bool{false, true} {
-			if got := must(finder.Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true, NoBytes: noBytes})); got.Unheard != unknown || got.CutShort {
-				t.Errorf("%s: unheard is %v, and cut short is %v", seats, got.Unheard, got.CutShort)
+			got := must(s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true, NoBytes: noBytes}))
+			if len(got.Holders) != want.holders || len(got.Unheard()) != want.unheard || got.Unknown != (want.unheard > 0) || got.CutShort {
+				t.Errorf("%s, with only samples %v: %d hold it, and unknown is %v: %+v", seats, noBytes, len(got.Holders), got.Unknown, got.Missing)
 			}
 		}
-		for id, times := range asked {
-			if times > 1 && seats[s.first.Charter.Seat(id)] != 's' || times > 1 && !unknown {
-				t.Errorf("%s: a member was asked for its findings %d times", seats, times)
-			}
+		if want.holders == 7 && len(leaves) != 7 {
+			t.Errorf("seven members were asked for %d different leaves", len(leaves))
 		}
 	}
 }

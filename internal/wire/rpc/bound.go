@@ -41,6 +41,8 @@ func callBytes(request wire.Message) int {
 		reply = int(m.MaxBytes)
 	case *wire.Guess, *wire.FetchPiece, *wire.CopyPiece, *wire.FetchBlocks:
 		reply = wire.PieceBytes
+	case *wire.AskSample:
+		reply = wire.LeafBytes
 	case *wire.Challenge:
 		reply = len(m.Holdings) * len(proof.Hash{})
 	case *wire.FetchProofs:

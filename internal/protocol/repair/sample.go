@@ -1,0 +1,33 @@
+package repair
+
+import (
+	"bytes"
+
+	pool "github.com/libp2p/go-buffer-pool"
+
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/wire"
+)
+
+// serveSample vouches for a revision's bytes only after it has read and hashed them all. Damage that it finds is repaired as any other.
+func (r *Repairer) serveSample(m *wire.AskSample) (*wire.Sample, error) {
+	proposal, err := r.cfg.Store.Proposal(m.Ref)
+	var content []byte
+	if err == nil {
+		content, err = r.Bytes(m.Ref)
+	}
+	if err == nil {
+		defer pool.Put(content)
+		if sample := piece.Sample(content, m.Leaf); piece.SampleMatches(sample, proposal, m.Leaf) {
+			sample.Bytes = bytes.Clone(sample.Bytes)
+			return sample, nil
+		}
+		return new(wire.Sample), r.scrub(store.Entry{Ref: m.Ref, Held: true})
+	} else if !gone(err) {
+		return nil, err
+	}
+	// A copy that has rotted here shows that the handover had brought it, so former members have let theirs go.
+	rotted, err := r.cfg.Store.HasBytesAside(m.Ref)
+	return &wire.Sample{Fetching: r.wants(m.Ref) && !rotted && !r.hasWaited(m.Ref)}, err
+}
