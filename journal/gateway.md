@@ -63,4 +63,7 @@ A file's time says nothing about which revision is newer, so `If-Modified-Since`
 ## Stored pages
 
 Stored pages get `Content-Security-Policy: sandbox`, without `allow-scripts`. Allowing scripts in their own origin would keep more old sites working, but would let a stranger's page send requests from the reader's machine.
-A folder's `index.html` does not replace its listing, or `wget -r` and `rclone` could not find the other files. `wget` saves each listing under that very name, so `rclone` is the better of the two for a tree that has one.
+A folder's `index.html` does not replace its listing, or `wget -r` could not find the other files. `wget` saves each listing under that very name, so [`rclone`](mirrors.md) is the better of the two for a tree that has one.
+
+Go's tables call all text UTF-8, and the header outranks a page's own declaration, so a Latin-1 page was shown wrongly. To name no charset at all would spoil every plain text in UTF-8 instead.
+So the gateway names UTF-8 only for a file that it has read whole, that is valid UTF-8, and that declares nothing itself. For text of over 1 MiB the browser decides.

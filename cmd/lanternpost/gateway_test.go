@@ -225,7 +225,7 @@ func testNewerFolder(t *testing.T, n *network) {
 	n.owner(t).expect(2, "", "where", "later")
 }
 
-// If a HEAD fails, rclone takes the file to be absent: a copy succeeds without it, and a sync deletes it.
+// A program that mirrors by HEAD may take a failure for an absence, so a HEAD does not fail for want of the bytes.
 func testGatewayHeads(t *testing.T, n *network) {
 	b := browser{t, n.Gateway + "/files/" + n.Collection.String() + "/"}
 	for _, name := range []string{"kept", "lost"} {
@@ -301,7 +301,7 @@ func testGatewayFolders(t *testing.T, n *network) {
 		b.get(503, path, "Lanternpost-Min-Revision: 99999.1")
 	}
 
-	b.get(302, "site/sub").has("Location: " + path + "site/sub/")
+	b.get(302, "site/sub").has("Location: ./sub/")
 	b.get(200, "site/").mentions("&lt;img src=x&gt;")
 	b.get(200, "").mentions(`href="./site/"`)
 	for _, missing := range []string{"site/link", "site/nothing", "site/../site/index.html", "site/index.html/x", "no-site/"} {

@@ -18,14 +18,12 @@ import (
 	"regexp"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"lukechampine.com/blake3"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -37,26 +35,6 @@ func addFile(t *testing.T, n *network, name string, content []byte) string {
 	var added struct{ Revision string }
 	must(t, lanternpost(n.Home, nil, "add", dir, name, "--json").decode(&added))
 	return added.Revision
-}
-
-// rclone takes a file whose HEAD fails to be absent, whatever the failure, and a sync then deletes its copy.
-func TestAFileThatWasJustListedHasAHeadDuringAnOutage(t *testing.T) {
-	onlyIfLong(t)
-	if knownbug.OpenTimed(t, "archive-200") {
-		return
-	}
-	n := startNetwork(t, 7)
-	addFile(t, n, "letters", []byte("text"))
-	home, _ := n.newHome()
-	gateway, folder := n.through(home, "--timeout", "2s"), "/files/"+n.Collection+"/letters/"
-	if r := gateway.request("GET", folder, nil); r.status != http.StatusOK {
-		t.Fatal(r)
-	}
-	n.signal(syscall.SIGSTOP, n.withRole("peer")...)
-	defer n.signal(syscall.SIGCONT, n.withRole("peer")...)
-	if r := gateway.request("HEAD", folder+"file.bin", nil); r.status != http.StatusOK {
-		t.Errorf("the HEAD of a listed file gives %v", r)
-	}
 }
 
 func TestWhatTheGatewayTellsCachesIsTrue(t *testing.T) {

@@ -1,6 +1,6 @@
 # archive-200: An outage during `rclone sync` makes it delete files from the mirror
 
-Status: open. It is what [archive-173](archive-173.md) has left. No answer that the gateway can truthfully give cures it.
+Status: fixed. It is what [archive-173](archive-173.md) had left.
 
 **Found by.** The tester who attacked that fix, on the real programs.
 
@@ -8,7 +8,7 @@ Status: open. It is what [archive-173](archive-173.md) has left. No answer that 
 
 **Cause.** `rclone` 1.60 takes a file whose HEAD fails to be absent. The gateway reads the folder's manifest for each HEAD, and gives 503 if that is refused.
 
-**Fix.** None was kept. These answers to a HEAD were tried on `rclone` 1.60.1, from a stand-in for the gateway:
+**Fix.** The gateway serves [WebDAV](../mirrors.md), which needs no HEAD, and refuses HTML listings to `rclone`. Before that, these answers to a HEAD were tried on `rclone` 1.60.1, from a stand-in for the gateway:
 
 | answer | what `rclone sync` did |
 |---|---|
@@ -21,10 +21,8 @@ Waiting was then tried on the real programs, with 3,000 files and all peers paus
 
 Of `rclone`'s own options, `--max-delete 0` kept the file and gave an error. `--http-no-head` kept the files too, but then missed one that had changed.
 
-The gateway could also answer from the manifest that it saw last. But it would then give a revision that no member has just shown, perhaps older than one that it has served since, and a gateway that has restarted or is itself cut off could still not answer. The cure belongs in `rclone`.
+The gateway could also answer from the manifest that it saw last. But it would then give a revision that no member has just shown, perhaps older than one that it has served since, and a gateway that has restarted or is itself cut off could still not answer.
 
-**Cost.** None.
+**Cost.** Scripts that use `--http-url` must change. [One case is left](../mirrors.md#what-is-left), in which `rclone` without `--backup-dir` loses the old copy of a file that it is replacing, and says so.
 
-**Test.** `TestAFileThatWasJustListedHasAHeadDuringAnOutage` in `e2e/outside`, with `-long`, is marked.
-
-**Meanwhile.** If the network or the gateway fails while `rclone` runs, `rclone copy` can leave files out and `rclone sync` can delete them from your mirror, with exit code 0; mirror with `lanternpost restore`, or give `rclone sync` `--max-delete 0` and check the result with `lanternpost verify`.
+**Test.** `TestNoOutageMakesRcloneDeleteAFileFromAMirror` and `TestMembersWhoAreBehindDoNotMakeRcloneDeleteWhatIsNewer` in `e2e/outside`, with `-long`, and `mirrors.txtar`. All run the real `rclone`.

@@ -155,9 +155,6 @@ func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error
 		if cmd.tls, err = gateway.LoadTLS(cmd.TLSCert, cmd.TLSKey); err != nil {
 			return badInput("--tls-cert and --tls-key: %w", err)
 		}
-		if cert, _ := cmd.tls.GetCertificate(nil); cert.Leaf != nil {
-			cmd.AllowHost = append(cmd.AllowHost, cert.Leaf.DNSNames...)
-		}
 	}
 	dir, _, err := g.openHome()
 	if err != nil {
@@ -219,7 +216,7 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	server := cmd.server(cmd.Listen)
 	server.TLS, server.PerAddress, server.Metrics = cmd.tls, cmd.PerAddress, metrics
 	shelf, pages := cmd.shelf(new(shown.Collection())), http.NewServeMux()
-	pages.Handle(room.Path, room.Handler(c.Network().Genesis, shelf))
+	room.Register(pages, c.Network().Genesis, shelf)
 	pages.Handle("/", dashboard.New(ctx, dashboard.Config{Client: shown, Shelf: shelf, Timeout: timeout, Metrics: metrics}))
 	var exploring sync.WaitGroup
 	defer exploring.Wait()

@@ -84,6 +84,10 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		return fmt.Errorf("%w: a write is always of the whole block, and cannot name a revision; If-Match makes it conditional", client.ErrBadInput)
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallLimit))
+	if coding := strings.Join(r.Header["Content-Encoding"], ","); r.Method == http.MethodPut && coding != "" && !strings.EqualFold(coding, "identity") {
+		w.Header().Set("Accept-Encoding", "identity")
+		return errEncoded
+	}
 	data, err := readBody(r)
 	if err != nil {
 		return err

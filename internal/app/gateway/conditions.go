@@ -24,8 +24,13 @@ func choosePart(w http.ResponseWriter, r *http.Request, size int64, modified tim
 	head.Method = http.MethodHead
 	// Two versions of a file can have the same time, and a later one an earlier time.
 	head.Header.Del("If-Modified-Since")
-	if size == 0 || !mayServeRange(r.Header) {
-		head.Header.Del("Range")
+	// It knows only one spelling of the unit, refuses other units, and reads only the first line of a list of tags.
+	head.Header.Del("Range")
+	if unit, part, _ := strings.Cut(r.Header.Get("Range"), "="); strings.EqualFold(unit, "bytes") && r.Method == http.MethodGet && size > 0 && mayServeRange(r.Header) {
+		head.Header.Set("Range", "bytes="+part)
+	}
+	for _, name := range []string{"If-Match", "If-None-Match"} {
+		head.Header.Set(name, strings.Join(r.Header[name], ","))
 	}
 	h := w.Header()
 	verdict := &verdict{header: h}
@@ -47,6 +52,19 @@ func choosePart(w http.ResponseWriter, r *http.Request, size int64, modified tim
 	}
 	h.Set("Content-Length", fmt.Sprint(to-from))
 	return status, from, to
+}
+
+// endedByCondition applies a request's conditions to a list, which has no tag, date or ranges. It reports whether it has answered.
+func endedByCondition(w http.ResponseWriter, r *http.Request) bool {
+	status, _, _ := choosePart(&verdict{header: make(http.Header)}, r, 0, time.Time{})
+	if status == http.StatusOK {
+		return false
+	} else if r.Method == methodPropfind { // only a GET or a HEAD can get 304
+		status = http.StatusPreconditionFailed
+	}
+	w.Header()["Cache-Control"] = cacheNever
+	w.WriteHeader(status)
+	return true
 }
 
 // mayServeRange reports false for a request that gets the whole body, as HTTP allows. Several ranges could make us

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"mime"
 	"net/http"
 	"net/url"
-	"path"
 	"strconv"
 	"strings"
 
@@ -22,40 +20,53 @@ import (
 const wholeFileBytes = proof.MaxBlockBytes
 
 func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		return notAllowed(w, "GET, HEAD")
+	if r.Method != http.MethodGet && r.Method != http.MethodHead && r.Method != methodPropfind {
+		return notAllowed(w, filesMethods)
 	}
 	segments, err := splitPath(r.URL)
 	if err != nil {
 		return err
 	}
 	a, err := g.archive(segments[0])
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if len(segments) == 1 {
+	case r.Method == methodPropfind:
+		return g.propfind(w, r, a, segments[1:])
+	case isRclone(r) && strings.HasSuffix(r.URL.Path, "/"):
+		return sendToWebDAV(w, r)
+	case len(segments) == 1:
 		return g.serveFolders(w, r, a)
 	}
 	t, err := readTerms(r)
 	if err != nil {
 		return err
 	}
-	p, err := g.locate(r.Context(), a, segments[1:], t)
+	p, err := g.find(w, r, a, segments[1:], t)
+	if err != nil {
+		return err
+	} else if p.file.Kind == archive.Dir {
+		return serveDir(w, r, p.folder, p.file.Entry)
+	}
+	return g.serveFile(w, r, p.folder, p.key, p.file)
+}
+
+// find returns the file or folder that a request names, and sets the headers that say how far to trust its revision.
+func (g *gateway) find(w http.ResponseWriter, r *http.Request, a *archive.Archive, segments []string, t terms) (place, error) {
+	p, err := g.locate(r.Context(), a, segments, t)
 	if p.folder != nil {
 		describe(w, p.folder.Block) // a 404 for a path is only as good as the folder's revision
 		t.allowCaching(w, p.folder.Block)
 	}
 	switch {
 	case err != nil:
-		return err
-	case p.file.Kind == archive.Dir:
-		return serveDir(w, r, p.folder, p.file.Entry)
+		return p, err
 	case p.file.Kind == archive.Link:
-		return p.folder.Lacks(fmt.Sprintf("%q is a link to %q, and links are not followed", p.file.Path, p.file.Target))
-	case strings.HasSuffix(r.URL.Path, "/"):
-		return p.folder.Lacks(fmt.Sprintf("%q is not a folder", p.file.Path))
+		return p, p.folder.Lacks(fmt.Sprintf("%q is a link to %q, and links are not followed", p.file.Path, p.file.Target))
+	case p.file.Kind == archive.File && strings.HasSuffix(r.URL.Path, "/"):
+		return p, p.folder.Lacks(fmt.Sprintf("%q is not a folder", p.file.Path))
 	}
-	return g.serveFile(w, r, p.folder, p.key, p.file)
+	return p, nil
 }
 
 // chunk serves the plain bytes of a chunk, to a caller that follows a folder's index and checks it for itself.
@@ -125,40 +136,27 @@ type file struct {
 }
 
 func newFile(e archive.Entry) *file {
-	f := &file{
+	return &file{
 		Entry: e, tag: []string{`"` + e.Tag() + `"`}, length: []string{strconv.FormatInt(e.Size, 10)},
-		modified: []string{e.Modified.UTC().Format(http.TimeFormat)},
+		modified: []string{e.Modified.UTC().Format(http.TimeFormat)}, kind: kindByName(e.Path),
 	}
-	if kind := mime.TypeByExtension(path.Ext(e.Path)); kind != "" {
-		f.kind = []string{kind}
-	}
-	return f
 }
 
-func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *archive.Folder, key fileKey, f *file) error {
+func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *archive.Folder, key fileKey, f *file) (err error) {
 	h := w.Header()
 	h["Etag"], h["Last-Modified"], h["Accept-Ranges"], h["Content-Length"], h["Content-Type"] = f.tag, f.modified, acceptBytes, f.length, f.kind
 	status, from, to := choosePart(w, r, f.Size, f.Modified)
 	if status >= http.StatusMultipleChoices || r.Method == http.MethodHead {
-		if status < http.StatusMultipleChoices && f.kind == nil && from == 0 {
-			h["Content-Type"] = guessKind(r.Context(), folder, f.Entry)
+		if status < http.StatusMultipleChoices {
+			h["Content-Type"] = g.kindForHead(r.Context(), folder, key, f)
 		}
 		w.WriteHeader(status)
 		return nil
 	}
 	if f.body == nil && status == http.StatusOK && f.Size <= wholeFileBytes {
-		f = &file{f.Entry, f.tag, f.modified, f.length, f.kind, make([]byte, 0, f.Size)}
-		for data, err := range folder.Read(r.Context(), f.Entry, 0, f.Size) {
-			if err != nil {
-				return err
-			}
-			f.body = append(f.body, data...)
+		if f, err = g.readWhole(r.Context(), folder, key, f); err != nil {
+			return err
 		}
-		if f.kind == nil {
-			f.kind = []string{http.DetectContentType(f.body)}
-		}
-		key.path = strings.Clone(key.path)
-		g.files.Put(key, f, len(f.body)+len(key.path)+len(f.Path)+fileOverheadBytes)
 	}
 	if f.body != nil {
 		h["Content-Type"] = f.kind
@@ -169,18 +167,39 @@ func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *arch
 	return g.stream(w, r, status, from == 0, folder.Read(r.Context(), f.Entry, from, to))
 }
 
-// guessKind returns a file's Content-Type, or nil if its first bytes cannot be had. A HEAD must not fail for
-// want of those, since rclone then takes the file to be absent, and would delete its copy.
-func guessKind(ctx context.Context, folder *archive.Folder, e archive.Entry) []string {
-	const sniffedBytes = 512
-	var head []byte
-	for data, err := range folder.Read(ctx, e, 0, min(e.Size, sniffedBytes)) {
+// readWhole returns a small file with its bytes, and caches it.
+func (g *gateway) readWhole(ctx context.Context, folder *archive.Folder, key fileKey, f *file) (*file, error) {
+	body := make([]byte, 0, f.Size)
+	for data, err := range folder.Read(ctx, f.Entry, 0, f.Size) {
 		if err != nil {
-			return nil
+			return nil, err
 		}
-		head = append(head, data...)
+		body = append(body, data...)
 	}
-	return []string{http.DetectContentType(head)}
+	f = &file{f.Entry, f.tag, f.modified, f.length, kindOfWhole(f.kind, body), body}
+	key.path = strings.Clone(key.path)
+	g.files.Put(key, f, len(f.body)+len(key.path)+len(f.Path)+fileOverheadBytes)
+	return f, nil
+}
+
+// kindForHead returns the Content-Type that a GET would give. If the bytes that tell it cannot be
+// had, it returns what the name tells, which may be nil: the rest of a HEAD is known from the index.
+func (g *gateway) kindForHead(ctx context.Context, folder *archive.Folder, key fileKey, f *file) []string {
+	const sniffedBytes = 512
+	switch {
+	case f.body != nil:
+	case f.Size <= wholeFileBytes && (f.kind == nil || isText(f.kind)):
+		if whole, err := g.readWhole(ctx, folder, key, f); err == nil {
+			return whole.kind
+		}
+	case f.kind == nil:
+		for start, err := range folder.Read(ctx, f.Entry, 0, sniffedBytes) {
+			if err == nil {
+				return kindByStart(start)
+			}
+		}
+	}
+	return f.kind
 }
 
 // fileOverheadBytes is about what a cached file takes besides its bytes and its path.
@@ -201,7 +220,7 @@ func (g *gateway) stream(w http.ResponseWriter, r *http.Request, status int, atS
 		}
 		if h := w.Header(); !begun {
 			if begun = true; h["Content-Type"] == nil && atStart {
-				h.Set("Content-Type", http.DetectContentType(data))
+				h["Content-Type"] = kindByStart(data)
 			}
 			w.WriteHeader(status)
 		}

@@ -5,7 +5,7 @@
 //	/v1/blocks/COLLECTION/NAME   one block: GET, HEAD, PUT and DELETE
 //	/v1/chunks/COLLECTION/ID     one chunk of a folder, for callers that check it themselves
 //	/v1/folders/COLLECTION       the names of its folders
-//	/files/COLLECTION/NAME/…     stored folders
+//	/files/COLLECTION/NAME/…     stored folders, also by WebDAV
 //	/metrics                     Prometheus metrics
 //
 // The gateway verifies all that it serves. A caller who does not trust it can
@@ -89,7 +89,7 @@ func New(c Config) http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
 	mux.Handle("GET /genesis.json", g.stored(func(w http.ResponseWriter, r *http.Request) error {
 		genesis, err := c.Genesis(r.Context())
-		if err == nil {
+		if err == nil && !endedByCondition(w, r) {
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = w.Write(genesis.File())
 		}
@@ -165,6 +165,10 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			h["Access-Control-Allow-Headers"] = everything
 			h.Set("Access-Control-Allow-Methods", "GET, HEAD")
 			h.Set("Access-Control-Max-Age", "86400")
+			if strings.HasPrefix(r.URL.Path, filesPrefix) {
+				h.Set("Allow", filesMethods)
+				h.Set("DAV", "1")
+			}
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
@@ -211,8 +215,9 @@ func checkQuery(r *http.Request) error {
 }
 
 var (
-	errToken  = errors.New(`a write needs "Authorization: Bearer TOKEN", with the token in the gateway's gateway.token`)
-	errMethod = errors.New("method not allowed")
+	errToken   = errors.New(`a write needs "Authorization: Bearer TOKEN", with the token in the gateway's gateway.token`)
+	errMethod  = errors.New("method not allowed")
+	errEncoded = errors.New("a block is stored as it is sent, and served without a Content-Encoding; leave that header out, and send the bytes that readers should get")
 )
 
 func status(err error) int {
@@ -222,6 +227,8 @@ func status(err error) int {
 		return http.StatusUnauthorized
 	case is(errMethod):
 		return http.StatusMethodNotAllowed
+	case is(errEncoded):
+		return http.StatusUnsupportedMediaType
 	case is(client.ErrUnknown): // before any cause that it wraps: the write may have happened
 		return http.StatusGatewayTimeout
 	case is(client.ErrTooLarge):

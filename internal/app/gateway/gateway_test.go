@@ -329,7 +329,7 @@ func TestAReaderJoinsOnlyAReadThatHasYetToBegin(t *testing.T) {
 }
 
 func TestOnlyAddressesAndAllowedNamesAreServed(t *testing.T) {
-	h := checkHost(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), []string{"archive.example:443", ":8640", "*.library.example"})
+	h := Server{Hosts: []string{"archive.example:443", ":8640", "*.library.example"}}.checkHost(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	for want, hosts := range map[int][]string{
 		http.StatusOK:        {"127.0.0.1:8640", "[::1]:8640", "192.0.2.7", "LocalHost:8640", "Archive.Example.", "archive.example:8080", "maps.library.example"},
 		http.StatusForbidden: {"evil.example", "evil.example:8640", "127.0.0.1.evil.example", "localhost.evil.example", "evil.archive.example", "library.example", "a.b.library.example"},

@@ -15,8 +15,8 @@ import (
 )
 
 // A listing has plain relative links and nothing else to follow, which is what
-// wget and rclone need. A folder's own index.html is only a file in it, or
-// those programs could not find the others.
+// wget needs. A folder's own index.html is only a file in it, or wget could
+// not find the others.
 var listingPage = template.Must(template.New("").Parse(`
 {{- define "head" -}}
 <!doctype html>
@@ -81,12 +81,12 @@ func (l *listing) finish(err error) error {
 func link(name string) string { return "./" + url.PathEscape(name) }
 
 // redirected sends a request for a folder on to its URL with a final slash,
-// against which relative links work.
+// against which relative links work. The new address is relative too, so that it stays below a proxy's prefix.
 func redirected(w http.ResponseWriter, r *http.Request) bool {
 	if strings.HasSuffix(r.URL.EscapedPath(), "/") {
 		return false
 	}
-	location := r.URL.EscapedPath() + "/"
+	location := "./" + path.Base(r.URL.EscapedPath()) + "/"
 	if r.URL.RawQuery != "" {
 		location += "?" + r.URL.RawQuery
 	}
@@ -99,8 +99,8 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 	if redirected(w, r) {
 		return nil
 	}
-	list, err := g.list(w, r, a)
-	if err != nil {
+	list, err := g.list(w, r, a, r.URL.Query().Has("strict"))
+	if err != nil || endedByCondition(w, r) {
 		return err
 	}
 	page := listing{w: w, title: "Folders"}
@@ -132,17 +132,12 @@ func linkName(list *archive.List, name string) string {
 }
 
 func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, dir archive.Entry) error {
-	if redirected(w, r) {
+	if redirected(w, r) || endedByCondition(w, r) {
 		return nil
 	}
 	var query string
 	if r.URL.Query().Has("revision") {
 		query = "?revision=" + folder.Block.Revision.String()
-	}
-	link := link
-	if here := r.URL.EscapedPath(); strings.Contains(here, "/./") {
-		// A link that does not begin with the URL that it asked for is passed over by rclone, and only an escaped dot outlasts resolving.
-		link = func(name string) string { return strings.ReplaceAll(here, "/./", "/%2E/") + url.PathEscape(name) }
 	}
 	page := listing{w: w, title: path.Join(folder.Name, dir.Path) + "/"}
 	for e, err := range folder.List(r.Context(), dir) {

@@ -21,8 +21,8 @@ func (g *gateway) folders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	list, err := g.list(w, r, a)
-	if err != nil {
+	list, err := g.list(w, r, a, r.URL.Query().Has("strict"))
+	if err != nil || endedByCondition(w, r) {
 		return err
 	}
 	return sendList(w, list.Folders, func(f archive.Summary) (any, error) {
@@ -30,9 +30,8 @@ func (g *gateway) folders(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
-// list returns the folders of an archive on a request's terms, and sets the headers that say how far to trust them.
-func (g *gateway) list(w http.ResponseWriter, r *http.Request, a *archive.Archive) (*archive.List, error) {
-	strict := r.URL.Query().Has("strict")
+// list returns the folders of an archive, and sets the headers that say how far to trust them.
+func (g *gateway) list(w http.ResponseWriter, r *http.Request, a *archive.Archive, strict bool) (*archive.List, error) {
 	list, err := g.lists.read(r.Context(), listKey{a, strict}, func() (*archive.List, error) { return a.List(r.Context(), strict) })
 	if err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ const (
 
 // A Server serves HTTP within limits that strangers cannot cheaply use up. The zero Server will do.
 type Server struct {
-	Hosts      []string              // the names that it answers to, besides IP addresses and localhost
+	Hosts      []string              // the names that it answers to, besides IP addresses, localhost and its certificate's
 	TLS        *tls.Config           // nil for plain HTTP
 	PerAddress int                   // the most connections from one public address, or a /48 of IPv6; zero for no limit
 	Metrics    prometheus.Registerer // if set, it counts the connections that are turned away
@@ -56,7 +56,7 @@ func (s Server) Serve(ctx context.Context, l net.Listener, h http.Handler) error
 		}, []string{"cause"}),
 	}
 	server := &http.Server{
-		Handler: conns.limitKeepAlive(checkHost(dropUnwantedBody(h), s.Hosts)), ConnState: conns.track,
+		Handler: conns.limitKeepAlive(s.checkHost(dropUnwantedBody(h))), ConnState: conns.track,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, beneath(c))
 		},
@@ -78,12 +78,12 @@ func (s Server) Serve(ctx context.Context, l net.Listener, h http.Handler) error
 	return server.Close()
 }
 
-// dropUnwantedBody reads the body of a GET or a HEAD at once. The server would read it only when the reply
+// dropUnwantedBody reads the body of a GET, a HEAD or a PROPFIND at once. The server would read it only when the reply
 // begins, by when its deadline may have passed. It would then hang up on unread bytes, which cuts the reply short.
 // The deadline also ends a body that is endless.
 func dropUnwantedBody(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ContentLength != 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
+		if r.ContentLength != 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == methodPropfind) {
 			if _, err := io.Copy(io.Discard, r.Body); err != nil { // which has ended the request's context
 				http.Error(w, "the request's body did not arrive", http.StatusRequestTimeout)
 				return
@@ -257,7 +257,7 @@ func (l *listener) track(served net.Conn, state http.ConnState) {
 			}
 			c.keepToDue() // for the body, since net/http has just set its own deadline again
 		}
-	case http.StateClosed:
+	case http.StateClosed, http.StateHijacked: // a handler that takes a connection closes it after one write
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		delete(l.open, c)

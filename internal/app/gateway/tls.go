@@ -34,3 +34,15 @@ func LoadTLS(certFile, keyFile string) (*tls.Config, error) {
 		},
 	}, nil
 }
+
+// certifiedNames returns the names in the certificate that a configuration from LoadTLS has now, since a renewal can change them.
+func certifiedNames(config *tls.Config) []string {
+	if config == nil || config.GetCertificate == nil {
+		return nil
+	}
+	cert, err := config.GetCertificate(new(tls.ClientHelloInfo))
+	if err != nil || cert.Leaf == nil {
+		return nil
+	}
+	return cert.Leaf.DNSNames
+}

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"html/template"
 	"net/http"
+	"strings"
 	"time"
 
 	"lanternpost.org/lanternpost/proof"
@@ -80,9 +81,13 @@ func Standalone(g *proof.Genesis, shelf []Collection, gateway string) []byte {
 	return settings{Shelf: shelf, Standalone: true, Gateway: gateway}.render(g)
 }
 
-// Handler serves the paths below Path. It asks for the genesis each time, since that grows by each succession of stewards.
-func Handler(genesis func() *proof.Genesis, shelf []Collection) http.Handler {
-	mux := http.NewServeMux()
+// Register has mux serve the paths below Path. It asks for the genesis each time, since that grows by each succession of stewards.
+func Register(mux *http.ServeMux, genesis func() *proof.Genesis, shelf []Collection) {
+	// The mux's own redirect would have a whole path, which leaves a proxy's prefix.
+	mux.HandleFunc("GET "+strings.TrimSuffix(Path, "/"), func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Location", "."+Path)
+		w.WriteHeader(http.StatusFound)
+	})
 	mux.HandleFunc("GET "+Path+"{$}", func(w http.ResponseWriter, r *http.Request) {
 		send(w, r, "page.html", settings{Shelf: shelf}.render(genesis()))
 	})
@@ -92,10 +97,9 @@ func Handler(genesis func() *proof.Genesis, shelf []Collection) http.Handler {
 			scheme = "https://"
 		}
 		w.Header().Set("Content-Disposition", "attachment")
-		send(w, r, "reading-room.html", Standalone(genesis(), shelf, scheme+r.Host))
+		send(w, r, "reading-room.html", Standalone(genesis(), shelf, scheme+r.Host+strings.TrimSuffix(r.Header.Get("X-Forwarded-Prefix"), "/")))
 	})
 	mux.HandleFunc("GET "+Path+"worker.js", func(w http.ResponseWriter, r *http.Request) { send(w, r, "worker.js", worker) })
-	return mux
 }
 
 func send(w http.ResponseWriter, r *http.Request, name string, body []byte) {

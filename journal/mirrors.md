@@ -1,0 +1,44 @@
+# Mirrors: WebDAV listings that are whole, or refused
+
+**What ships.** `/files` answers `PROPFIND`. A listing comes from one manifest that its cohort has just confirmed, or from a confirmed list of folders, or else it gets 503. `rclone` is refused HTML listings, and is told the WebDAV command.
+The code is [`webdav.go`](../internal/app/gateway/webdav.go).
+
+## The problem
+
+`rclone sync` deletes whatever the source seems to lack. Over plain HTTP it reads a listing and sends a HEAD for each file, and takes any HEAD that fails for an absence.
+With all peers paused for 14 s it deleted eight of 3,000 files, and exited with 0. [archive-200](bugs/archive-200.md) lists the answers to a HEAD that were tried. None helped, and we wrongly concluded that only `rclone` could be cured. What could change was the protocol.
+
+## Options
+
+| option | against it |
+|---|---|
+| Answer a HEAD from the last manifest seen, or hold it until the outage ends | Neither helps when the gateway itself is down. |
+| Tell users to give `--max-delete 0` | The default stays unsafe, and the mirror never follows a real deletion. |
+| `golang.org/x/net/webdav` | It looks each entry up by itself, and passes over one that fails with a path error. Not built. |
+| **Our own `PROPFIND`, and no HTML for `rclone`** | Scripts must change one flag. |
+
+A WebDAV listing has each size and time in it, so there is no request for a single entry. If a listing fails, `rclone` reports that and deletes nothing in that folder. One that is cut short is not XML, whatever a proxy does with it.
+
+## What a listing must not do
+
+| case | answer |
+|---|---|
+| The members within reach have an older manifest, or an older list of folders | 503. The HTML listing serves these with a note, which no program reads. |
+| A gap may hide something newer, or the revision is forked | 503, until the gap heals or the folder is added again. The mirror may have the last copy. |
+| A folder of the collection has a newer format | 503 for the collection. The other folders can be mirrored one by one. |
+| A page of the index cannot be had | 503. The entries are walked once before the status is sent, and again to send them. |
+| A collection has no folders | 404, since a mistyped id looks the same. |
+| A property that we lack is asked for | It is left out, though RFC 4918 wants a 404 for it. `rclone` drops an entry whose first status is not 200. |
+
+## What `rclone` 1.60 taught us
+
+- It passes over an href that is not below the URL that it asked for. Behind a proxy that strips a prefix, the whole paths that RFC 4918 asks for would empty the mirror. So it gets relative hrefs. Other clients get whole paths, with `X-Forwarded-Prefix` before them.
+- With its default vendor it compares only sizes. `--webdav-vendor owncloud` makes it compare times too, so that is in the command that we give.
+- It prints a refusal's status line and not its body, so the advice is in the status line.
+
+## What is left
+
+`rclone` 1.60 writes a changed file over the mirror's old copy, and removes the file if that download breaks. It then exits with an error, and the next run fetches the file.
+A gateway reads a file of up to 1 MiB whole before it answers. For a larger one, or a gateway that dies in the middle, no server can prevent this. We had overlooked that until the test cut a download short. So the command that we give has `--backup-dir`, which moves the old copy aside first.
+
+The refusal goes by the user agent, so `--http-url` together with `--user-agent` still gets HTML, and is as unsafe as it was.
