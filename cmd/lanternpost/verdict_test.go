@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -50,10 +51,12 @@ func TestVerdictAndErrorsTellTheTruthAsNodesDie(t *testing.T) {
 	// A repair that loses nothing ends in ok.
 	signal(syscall.SIGKILL, peers[0])
 	owner.eventually(`"state":"ok"`, "status", "--json")
+	n.namesSilent(t, peers[:1], false) // though it has no seat by now
 
 	// Nobody waits for the ledger to notice a mass kill.
 	signal(syscall.SIGKILL, peers[1:8]...)
 	n.shows(t, "damaged", "no holder within reach")
+	n.namesSilent(t, peers[:8], true)
 	n.failsWith(t, "the block's cohort is not working", "put", "atlas", os.DevNull)
 
 	signal(syscall.SIGKILL, peers[8])
@@ -82,6 +85,23 @@ func (n *network) shows(t *testing.T, state, reason string) {
 		reply.Body.Close()
 		check(t, err)
 		expectAll(t, string(page), wanted...)
+	}
+}
+
+// namesSilent checks that the command and the dashboard name the dead peers and no others, and say whether their counts are partial.
+func (n *network) namesSilent(t *testing.T, dead []int, partial bool) {
+	t.Helper()
+	text, page := n.owner(t).run("status"), browser{t, n.Gateway}.get(200, "/").body
+	_, section, _ := strings.Cut(page, "Silent peers")
+	section, _, _ = strings.Cut(section, "</section>")
+	for _, node := range n.Nodes {
+		id, want := fmt.Sprint(node.ID), slices.Contains(dead, node.PID)
+		if strings.Contains(text, "silent: "+id) != want || strings.Contains(section, id) != want {
+			t.Errorf("%s is dead: %v; but status and the dashboard say:\n%s\n%s", id, want, text, section)
+		}
+	}
+	if regexp.MustCompile(`revisions +at least`).MatchString(text) != partial || strings.Contains(page, "Revisions</dt><dd>at least") != partial {
+		t.Errorf("the count is partial: %v; but status and the dashboard say:\n%s\n%s", partial, text, page)
 	}
 }
 

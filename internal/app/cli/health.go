@@ -142,19 +142,30 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 		return g.print(s, "%s", columns([]string{
 			state,
 			fmt.Sprintf("epoch\t%d", s.Epoch),
-			fmt.Sprintf("peers\t%d live%s%s%s", s.Peers, also(s.Silent, "silent"), also(s.Evicted, "evicted"), also(s.Unanswered, "did not answer just now")),
+			fmt.Sprintf("peers\t%d live%s%s%s", s.Peers, also(s.Silent, "silent"), also(s.Evicted, "evicted"), also(s.Unanswered, "did not answer just now")) + silentLines(s),
 			fmt.Sprintf("cohorts\t%d%s%s", s.Cohorts, also(s.InHandover, "in handover"), also(s.Incomplete, "incomplete")),
-			fmt.Sprintf("revisions\t%d", s.Revisions),
+			fmt.Sprintf("revisions\t%s%d", s.AtLeast(), s.Revisions),
 			"repair backlog\t" + outlook(s),
 		}))
 	})
 }
 
+// silentLines names the silent peers, below the line that counts them.
+func silentLines(s *client.Status) (lines string) {
+	for i, id := range s.SilentIDs {
+		if i == maxNamesShown {
+			return lines + fmt.Sprintf("\n\tand %d more, which --json lists", len(s.SilentIDs)-i)
+		}
+		lines += fmt.Sprintf("\n\tsilent: %v", id)
+	}
+	return lines
+}
+
 func outlook(s *client.Status) string {
-	backlog := fmt.Sprintf("%d copies%s%s", s.Backlog, also(int(s.Stuck), `that nobody serves (see "lanternpost findings")`),
+	backlog := fmt.Sprintf("%s%d copies%s%s", s.AtLeast(), s.Backlog, also(int(s.Stuck), `that nobody serves (see "lanternpost findings")`),
 		also(int(s.Deferred), "that are with members who are expected back"))
 	switch {
-	case s.Backlog == 0 && s.State == client.Damaged:
+	case s.Backlog == 0 && (s.State == client.Damaged || s.Partial):
 		return "none that is known; repair cannot count what no member knows of"
 	case s.Backlog == 0:
 		return "none"

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
@@ -17,6 +18,7 @@ const maxRevisions = 50
 
 type blockPage struct {
 	frame
+	At            time.Time
 	Where         *client.Whereabouts // nil if the block was not found
 	Seats         []seat
 	History       []revision
@@ -42,7 +44,7 @@ type signer struct {
 }
 
 func (d *dashboard) block(w http.ResponseWriter, r *http.Request) {
-	page := &blockPage{frame: d.frame("Block")}
+	page := &blockPage{frame: d.frame("Block"), At: time.Now()}
 	page.Collection, page.Name = strings.TrimSpace(r.FormValue("collection")), r.FormValue("name")
 	status := http.StatusOK
 	switch err := d.lookUp(r.Context(), page); {

@@ -39,6 +39,7 @@ var (
 	pages = template.Must(template.New("").Funcs(template.FuncMap{
 		"style":  func() template.CSS { return template.CSS(style) },
 		"script": func() template.JS { return template.JS(script) },
+		"late":   renewalGrace.Milliseconds,
 		"count":  func(n any) string { return humanize.Commaf(number(n)) },
 		"bytes":  func(n any) string { return humanize.Bytes(uint64(number(n))) },
 		"short":  func(id any) string { return fmt.Sprintf("%.8s", id) },
@@ -49,6 +50,9 @@ var (
 	policy = fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; img-src data:; connect-src 'self'; "+
 		"form-action 'self'; base-uri 'none'; frame-ancestors 'none'", digest(style), digest(script))
 )
+
+// renewalGrace is how overdue a page's renewal may be before the page says that it is not current. It allows for one slow survey.
+const renewalGrace = surveyTimeout + 2*time.Second
 
 func digest(source string) string {
 	sum := sha256.Sum256([]byte(source))

@@ -16,6 +16,7 @@ import (
 const (
 	maxFindings = 12
 	maxPeers    = 8
+	maxSilent   = 64
 )
 
 type overview struct {
@@ -34,6 +35,8 @@ type overview struct {
 	Unresolved   int
 	MoreFindings int
 	Peers        []survey.PeerStatus // the fullest
+	SilentIDs    []proof.Key
+	MoreSilent   int
 }
 
 // A tile is one cohort on the map.
@@ -70,6 +73,7 @@ func (d *dashboard) describe(seen snapshot) *overview {
 	}
 	page.Peers = slices.SortedStableFunc(slices.Values(s.ByPeer), func(a, b survey.PeerStatus) int { return cmp.Compare(b.Revisions, a.Revisions) })
 	page.Peers = page.Peers[:min(len(page.Peers), maxPeers)]
+	page.SilentIDs, page.MoreSilent = s.SilentIDs[:min(len(s.SilentIDs), maxSilent)], max(len(s.SilentIDs)-maxSilent, 0)
 	return page
 }
 
@@ -132,6 +136,8 @@ func outlook(s *client.Status) string {
 	switch {
 	case s.Backlog == 0 && s.State == client.Damaged:
 		return "not counting what is lost"
+	case s.Backlog == 0 && s.Partial:
+		return "too few members answer to say"
 	case s.Backlog == 0:
 		return "nothing to repair"
 	case s.Backlog == s.Stuck:

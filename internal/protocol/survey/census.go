@@ -16,6 +16,8 @@ import (
 type roll struct {
 	peers []proof.Contact
 	seats seating
+	// gone has the peers that have been silent for so long that they have no seats. They are not asked.
+	gone []proof.Key
 	// elsewhere has the other addresses of peers on whose address too few stewards agree.
 	elsewhere map[proof.Key][]proof.Contact
 	// unlisted counts the cohorts that should be in seats, and are known not to be.
@@ -122,6 +124,18 @@ func (c *census) coverage(l *ledger, heard func(*respondent) bool) Coverage {
 		coverage.Unanswered += count(!heard(r))
 	}
 	return coverage
+}
+
+// silentPeers returns those that did not answer and those that have gone, in order.
+func (c *census) silentPeers() []proof.Key {
+	silent := append([]proof.Key{}, c.gone...)
+	for id, r := range c.byID {
+		if r.silent {
+			silent = append(silent, id)
+		}
+	}
+	slices.SortFunc(silent, proof.Key.Compare)
+	return silent
 }
 
 // said returns the status of each peer that has been heard.

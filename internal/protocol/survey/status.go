@@ -22,6 +22,8 @@ type Status struct {
 	Peers   int        `json:"peers"` // that are live
 	Silent  int        `json:"silent_peers"`
 	Evicted int        `json:"evicted_peers"`
+	// SilentIDs names the peers that did not answer this survey and, unless there are hundreds, those that the stewards have given up on.
+	SilentIDs []proof.Key `json:"silent_peer_ids"`
 	Stewardship
 
 	Cohorts      int `json:"cohorts"`
@@ -32,6 +34,8 @@ type Status struct {
 	Unlisted     int `json:"cohorts_unlisted"`     // the survey did not learn who sits in them
 
 	Revisions uint64 `json:"revisions"`
+	// Partial means that too few members of some cohort were heard to count what it has, so Revisions and Backlog may be higher.
+	Partial bool `json:"counts_partial"`
 	// Lost counts the proven revisions whose bytes have been served by nobody for a long time.
 	Lost int `json:"revisions_lost"`
 	// Unproven counts the revisions whose proofs more members have found damaged than can be lying, and have not got back.
@@ -59,6 +63,14 @@ type Status struct {
 
 // UnderWay returns the part of the backlog that waits for nothing but its turn.
 func (s *Status) UnderWay() uint64 { return s.Backlog - min(s.Stuck+s.Deferred, s.Backlog) }
+
+// AtLeast returns the words that go before the figures for revisions and repair, if those are partial.
+func (s *Status) AtLeast() string {
+	if s.Partial {
+		return "at least "
+	}
+	return ""
+}
 
 // PeerStatus is one peer's word on itself.
 type PeerStatus struct {
@@ -173,7 +185,9 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 			status.Unlisted = max(status.Cohorts-len(r.seats), count(status.Cohorts > 0 && !r.seats.coversAll()))
 		}
 	}
-	status.Unsaved = s.Unsaved
+	// Among t members who answer, more than f have each saved revision.
+	status.Partial = status.Unlisted > 0 || slices.ContainsFunc(status.ByCohort, func(c CohortStatus) bool { return c.Answered < g.Threshold })
+	status.SilentIDs, status.Unsaved = c.silentPeers(), s.Unsaved
 	status.Verdict = Judge(g, status)
 	return status, nil
 }

@@ -242,20 +242,21 @@ func (l *ledger) listFiled(link rpc.Link) (list []record.Filed) {
 
 // listPeers returns each steward's listing of every peer that is seated or likely to answer.
 func (l *ledger) listPeers(link rpc.Link) map[proof.Key][]wire.ListedPeer {
+	skipGone := figure(l, func(r *wire.Ledger) int { return admitted(r) - r.Status.Peers[record.Live] }) > maxGoneNamed
 	turn := func(page *wire.Peers, _ int) (next wire.Message) {
 		if page.More && len(page.Peers) > 0 {
-			next = &wire.ListPeers{After: page.Peers[len(page.Peers)-1].ID, SkipGone: true}
+			next = &wire.ListPeers{After: page.Peers[len(page.Peers)-1].ID, SkipGone: skipGone}
 		}
 		var kept []wire.ListedPeer
 		for _, p := range page.Peers {
-			if !p.Gone() {
+			if !skipGone || !p.Gone() {
 				kept = append(kept, p)
 			}
 		}
 		page.Peers = kept
 		return next
 	}
-	_, books := canvass(link, l, l.heard, listing[*wire.Peers]{&wire.ListPeers{SkipGone: true}, maxPeers / wire.MaxPeers, turn, weighPeers})
+	_, books := canvass(link, l, l.heard, listing[*wire.Peers]{&wire.ListPeers{SkipGone: skipGone}, maxPeers / wire.MaxPeers, turn, weighPeers})
 	listings := make(map[proof.Key][]wire.ListedPeer)
 	for _, pages := range books {
 		var last proof.Key
@@ -269,6 +270,10 @@ func (l *ledger) listPeers(link rpc.Link) map[proof.Key][]wire.ListedPeer {
 	}
 	return listings
 }
+
+// maxGoneNamed is how many peers may be other than live before a survey stops listing those that have gone.
+// It names them and asks them nothing, so they are not worth many pages of the roster.
+const maxGoneNamed = 256
 
 func weighPeers(page *wire.Peers) (bytes int) {
 	const peerBytes, itemBytes = 256, 16
@@ -287,8 +292,17 @@ func (l *ledger) roster(link rpc.Link) roll {
 	listings, faults := l.listPeers(link), l.council.Faults()
 	r := roll{seats: make(seating), elsewhere: make(map[proof.Key][]proof.Contact)}
 	for _, id := range slices.SortedFunc(maps.Keys(listings), proof.Key.Compare) {
-		given := listings[id]
+		var given []wire.ListedPeer
+		var silent int // stewards who have not heard from it lately
+		for _, p := range listings[id] {
+			if silent += count(p.Presence == record.Silent || p.Presence == record.Absent); !p.Gone() {
+				given = append(given, p)
+			}
+		}
 		if len(given) <= faults {
+			if silent > faults {
+				r.gone = append(r.gone, id)
+			}
 			continue
 		}
 		contacts := addresses(given, faults)
