@@ -102,6 +102,9 @@ func (n *Network) probe(block *proof.BlockID) *probe {
 		ctx, cancel := context.WithTimeout(n.background, probeTime)
 		defer cancel()
 		p.cause = n.surveyor().Diagnose(rpc.NewLink(ctx, n.wrap(n.node)), p.prefix.First(), members)
+		if mismatch := n.node.Mismatch(); mismatch != nil && errors.Is(p.cause, ErrOffline) {
+			p.cause = fmt.Errorf("nobody answers in a way that this program understands, so install the release that the network runs: %w", mismatch)
+		}
 		close(p.done)
 		time.AfterFunc(probeTime, func() {
 			ps.mu.Lock()

@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,5 +67,43 @@ func TestAClientDoesNotReadWhatItHasPrunedFromMembersThatMissedThat(t *testing.T
 		if _, err := c.Get(t.Context(), "atlas", client.GetOptions{Revision: final.Revision}); err != nil {
 			t.Errorf("the client that %s the order does not get the revision that was kept: %v", who, err)
 		}
+	}
+}
+
+// unpublished loses every proof on its way to the members.
+type unpublished struct{ rpc.Caller }
+
+func (u unpublished) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if rpc.Is[*wire.Publish](request) {
+		go done(nil, rpc.ErrUnreachable)
+	} else {
+		u.Caller.Go(to, request, timeout, done)
+	}
+}
+
+func TestAPruneThatFinishesAnEarlierOneSaysWhatWasDropped(t *testing.T) {
+	t.Parallel()
+	n := labtest.Start(t, localnet.DefaultPlan(4, 1))
+	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return unpublished{c} }})
+	n.Must(err)
+	defer network.Close()
+	cutShort := func(name string) (second, third proof.Revision) {
+		n.Put(name, []byte("first"))
+		second, third = n.Put(name, []byte("second")).Revision, n.Put(name, []byte("third")).Revision
+		n.Eventually("an order is sent", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			_, err := network.Client(n.Owner, nil).Prune(ctx, name, third)
+			return errors.Is(err, client.ErrUnknown)
+		})
+		return second, third
+	}
+	_, third := cutShort("atlas")
+	if order, err := n.NewClient().Prune(t.Context(), "atlas", third); err != nil || order.Proof.Proposal.KeepFrom != third {
+		t.Errorf("the same prune again gives %+v, and the error %v", order, err)
+	}
+	second, third := cutShort("gazette")
+	if _, err := n.NewClient().Prune(t.Context(), "gazette", second); !errors.Is(err, client.ErrConflict) || !strings.Contains(err.Error(), "dropped the revisions before "+third.String()) {
+		t.Errorf("a prune that would keep more gives %v", err)
 	}
 }

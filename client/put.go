@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -69,6 +70,9 @@ func (c *Client) Prune(ctx context.Context, name string, keepFrom proof.Revision
 	}
 	order := proof.Change{Deleted: newest.Proof().Proposal.Deleted, KeepFrom: keepFrom}
 	saved, err := c.write(ctx, name, order, newest.Bytes, PutOptions{IfRevision: newest.Revision()})
+	if errors.Is(err, ErrConflict) {
+		saved, err = c.rivalOrder(ctx, name, keepFrom, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +101,29 @@ func pruneFloor(block proof.BlockID) proof.BlockID {
 }
 
 func (c *Client) isOwner() bool { return !c.writer.IsZero() && c.writer.Key() == c.collection }
+
+// rivalOrder looks at what a prune has conflicted with. That is often an earlier order which was cut short, and which
+// the prune itself has just finished. It returns that order if it has done the same, and otherwise the conflict.
+func (c *Client) rivalOrder(ctx context.Context, name string, keepFrom proof.Revision, conflict error) (*Block, error) {
+	log, err := c.AllowCaveats().Log(ctx, name)
+	if err != nil {
+		return nil, fmt.Errorf("%w; if the rival is an earlier order to prune, it has dropped revisions, which the log will show", conflict)
+	}
+	var order *Block
+	var kept proof.Revision
+	for _, b := range log {
+		if from := b.Proof.Proposal.KeepFrom; from.After(kept) {
+			order, kept = b, from
+		}
+	}
+	switch {
+	case order == nil:
+		return nil, conflict
+	case kept != keepFrom:
+		return nil, fmt.Errorf("%w; the order in revision %v has dropped the revisions before %v", conflict, order.Revision, kept)
+	}
+	return order, nil
+}
 
 func (c *Client) write(ctx context.Context, name string, change proof.Change, data []byte, o PutOptions) (_ *Block, err error) {
 	id, floor, err := c.resolve(name)

@@ -132,7 +132,8 @@ type Node struct {
 	mu        sync.RWMutex
 	pipelines map[pipelineKey]*pipeline // nil once closed
 
-	otherVersion rate.Sometimes // anyone can cause this warning
+	otherVersion rate.Sometimes           // anyone can cause this warning
+	mismatch     atomic.Pointer[mismatch] // the latest
 }
 
 // New starts a node. Until Serve is called it tells callers that it is busy.
@@ -220,8 +221,22 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 	return n, true, nil
 }
 
+type mismatch struct {
+	err error
+	at  time.Time
+}
+
+// Mismatch says how a node's version differed from ours, if one has lately. Anyone can cause that, so it proves nothing.
+func (n *Node) Mismatch() error {
+	if m := n.mismatch.Load(); m != nil && time.Since(m.at) < n.otherVersion.Interval {
+		return m.err
+	}
+	return nil
+}
+
 // noteVersion warns of a node that speaks another version. To the layers above it is only silent.
 func (n *Node) noteVersion(id proof.Key, err error) {
+	n.mismatch.Store(&mismatch{err, time.Now()})
 	n.otherVersion.Do(func() { n.log.Warn("cannot talk to a node", "node", id.Short(), "err", err) })
 }
 

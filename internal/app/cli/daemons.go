@@ -47,7 +47,7 @@ func (f hostFlag) server(addr string) gateway.Server {
 
 // nodeFlags are what peers and stewards have in common.
 type nodeFlags struct {
-	Listen []string `default:"0.0.0.0:4640" placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640)."`
+	Listen []string `placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640)."`
 	// Announce spares a peer from finding out where it can be reached, and from relays and port mapping. That gain was not
 	// measured. It is off because most volunteers are behind a home router, and a peer finds its address by itself. Give it if your
 	// public address is fixed. See journal/nat.md.
@@ -55,7 +55,7 @@ type nodeFlags struct {
 	// Metrics gives the figures for alerts, and a peer's dashboard. The gain was not measured. It is off because the listener has
 	// no password, and each look at the dashboard costs the network a little. Give it a loopback address when somebody watches the
 	// node, as the units in contrib/systemd do. See journal/dashboard.md, which covers the dashboard's cost and not this flag.
-	Metrics  string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
+	Metrics  *string    `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
 	LogLevel slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error."`
 	hostFlag
 }
@@ -64,22 +64,30 @@ type nodeFlags struct {
 type node struct {
 	dir              string
 	genesis          *proof.Genesis
-	listen, announce []string
+	reach            home.Reach
+	listen, announce []string // those of reach, as multiaddrs
 	log              *slog.Logger
 	metrics          *prometheus.Registry
 	web              *http.ServeMux // what --metrics serves; nil without it
 }
 
-// run calls daemon with the home locked and the metrics served.
-func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error) (err error) {
+// run calls daemon with the home locked and the metrics served, as reach says for that home.
+func (f *nodeFlags) run(ctx context.Context, g *globals, reach func(dir string) (home.Reach, error), daemon func(node) error) (err error) {
 	if g.Home == "" {
 		return badInput("a node needs a folder of its own: give --home")
 	}
 	n := node{log: g.logger(f.LogLevel), metrics: newRegistry()}
-	if n.listen, err = multiaddrs(f.Listen); err != nil {
+	if n.reach, err = reach(g.Home); err != nil {
 		return err
 	}
-	if n.announce, err = multiaddrs(f.Announce); err != nil {
+	listen := n.reach.Listen
+	if len(listen) == 0 {
+		listen = []string{defaultListen}
+	}
+	if n.listen, err = multiaddrs(listen); err != nil {
+		return err
+	}
+	if n.announce, err = multiaddrs(n.reach.Announce); err != nil {
 		return err
 	}
 	if n.dir, n.genesis, err = g.openHome(); err != nil {
@@ -91,15 +99,15 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error
 	}
 	defer lock.Close()
 	headroom.Keep()
-	if f.Metrics != "" {
-		l, err := net.Listen("tcp", f.Metrics)
+	if n.reach.Metrics != "" {
+		l, err := net.Listen("tcp", n.reach.Metrics)
 		if err != nil {
 			return err
 		}
 		n.web = http.NewServeMux()
 		n.web.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
 		n.log.Info("serving metrics", "url", "http://"+l.Addr().String()+"/metrics")
-		go f.server(f.Metrics).Serve(ctx, l, n.web)
+		go hostFlag{n.reach.AllowHost}.server(n.reach.Metrics).Serve(ctx, l, n.web)
 	}
 	if err = daemon(n); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
@@ -117,7 +125,8 @@ type stewardCommand struct {
 }
 
 func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
-	return cmd.run(ctx, g, func(n node) error {
+	asGiven := func(string) (home.Reach, error) { return cmd.over(home.Reach{}), nil }
+	return cmd.run(ctx, g, asGiven, func(n node) error {
 		if cmd.Found {
 			if err := home.MarkUnused(n.dir); err != nil {
 				return err

@@ -37,7 +37,7 @@ type peerFlags struct {
 	// NoPortMapping keeps a hidden peer from asking the router anything: with it, the router saw no packet of UPnP or NAT-PMP. It
 	// is off because a peer that stays hidden gets no datagrams, so cold reads of it are slow, and by UPnP one was reachable
 	// directly after 5 to 14 s. Give it where a program may not open ports in the router. See journal/nat.md.
-	NoPortMapping bool `help:"If others cannot reach the peer, do not ask the router to forward a port to it (UPnP or NAT-PMP)."`
+	NoPortMapping *bool `help:"If others cannot reach the peer, do not ask the router to forward a port to it (UPnP or NAT-PMP)."`
 }
 
 // limits returns those of the peer's last start, as the flags change them, and keeps them for the next.
@@ -75,6 +75,12 @@ type peerCommand struct {
 	peerFlags
 }
 
+// Help is shown by --help.
+func (*peerFlags) Help() string {
+	return "A peer remembers its limits and how it is reached, until other flags are given. " +
+		"To go back to a default, give a flag an empty value, as in --metrics=, or give --no-port-mapping=false."
+}
+
 func (cmd *peerCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.serve(ctx, g, cmd.Invitation)
 }
@@ -92,7 +98,7 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 	// Before the home is locked, for from then on the signal may come.
 	leave := make(chan os.Signal, 1)
 	signal.Notify(leave, leaveSignal)
-	return f.run(ctx, g, func(n node) (err error) {
+	return f.run(ctx, g, f.reach, func(n node) (err error) {
 		if invitation != "" {
 			if err := checkInvitation(invitation, n.genesis, record.ForPeers); err != nil {
 				return err
@@ -121,11 +127,17 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 			defer reader.Close()
 		}
 		p, err := peer.Open(peer.Config{
-			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce, MapPort: !f.NoPortMapping, Invitation: invitation,
+			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce, MapPort: !n.reach.NoPortMapping, Invitation: invitation,
 			MaxDiskBytes: limits.DiskBytes, MaxBytesPerSecond: limits.BytesPerSecond, Log: n.log, Metrics: n.metrics,
 		})
 		if err != nil {
 			return err
+		}
+		// Only now, so that an address which does not work is not kept. A peer on a full disk must start all the same.
+		if kept, _ := home.PeerReach(n.dir); fmt.Sprint(kept) != fmt.Sprint(n.reach) {
+			if err := home.SetPeerReach(n.dir, n.reach); err != nil {
+				n.log.Warn("could not keep the flags for the next start, so give them again then", "err", err)
+			}
 		}
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()

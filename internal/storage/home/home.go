@@ -22,6 +22,7 @@
 //	store.mark      how far it had got, so that a rolled-back one is
 //	findings        what the peer has to report (package findings)
 //	limits.json     how much disk and bandwidth its owner allows it
+//	reach.json      where it listens, and how else its owner wants it reached
 //	store.former    when earlier stores went missing, until a leave has shown that nothing went with them
 //	leaving         there while the peer is leaving, so that a restart does not cancel that
 //	left            there once the peer has handed its data over
@@ -35,7 +36,6 @@ package home
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -256,37 +256,6 @@ func GatewayToken(dir string) (string, error) {
 		return "", damaged(path, fmt.Errorf("shorter than %d characters", minTokenBytes), "delete it to get a new token")
 	}
 	return token, nil
-}
-
-// Limits are what a peer may take of its machine. Zero means no limit.
-type Limits struct {
-	DiskBytes      int64 `json:"max_disk_bytes"`
-	BytesPerSecond int64 `json:"max_bytes_per_second"`
-}
-
-func limitsPath(dir string) string { return filepath.Join(dir, "limits.json") }
-
-// PeerLimits returns the limits that were last set in a home, if any were.
-func PeerLimits(dir string) (l Limits, err error) {
-	file, err := os.ReadFile(limitsPath(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return l, nil
-	} else if err != nil {
-		return l, err
-	}
-	if err := json.Unmarshal(file, &l); err != nil {
-		return l, damaged(limitsPath(dir), err, "delete it, and give --max-disk and --max-bandwidth again")
-	}
-	return l, nil
-}
-
-// SetPeerLimits keeps the limits of a home for later starts.
-func SetPeerLimits(dir string, l Limits) error {
-	file, err := json.Marshal(l)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(limitsPath(dir), append(file, '\n'), 0o644)
 }
 
 func grantPath(dir string, collection proof.Key) string {
