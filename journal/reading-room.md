@@ -2,7 +2,7 @@
 
 **What ships.** One page, at `/read/` on every gateway and as a file that `lanternpost reading-room` writes. It trusts only the genesis inside it. It checks a folder's proof, follows the index by hashes,
 and makes every list, preview and download from bytes that it has checked. It keeps a floor for each folder, and tells the reader what it checked and what is only the gateway's word.
-Its verifier is a second one, in TypeScript, written from [the specification](../docs/spec/proofs.md) alone. The source is in [`web`](../web); all of it is 39 KB gzipped, and the verifier alone 24 KB.
+Its verifier is a second one, in TypeScript, written from [the specification](../docs/spec/proofs.md) alone. The source is in [`web`](../web); all of it was 39 KB gzipped, and the verifier alone 24 KB.
 
 The figures here are from `b1b6fac` or an earlier commit.
 
@@ -63,7 +63,8 @@ so the served page has one set for each gateway, the standalone file has one for
 It sends its floor with each request. An honest gateway that cannot reach it refuses, so an older answer is always the gateway's fault, and can be called that.
 To say "there is no such folder" would be an easy way round a floor. So a folder that the browser has seen may be absent only with the proof of a tombstone, which `?log` gives.
 
-A cited link has the revision and half of the manifest's hash, so it stays true even across a fork. It may go below the floor, and the page then says that it is an earlier revision.
+A cited link has the revision and half of the manifest's hash, so it stays true even across a fork. It may go below the floor. The page asks for the newest proof too, and says whether the cited one is earlier.
+We once blamed the gateway if a valid proof lacked the link's hash, and so called it dishonest for a full stop after a link. A gateway cannot forge a proof, so the cause is the link or a fork, and the page now says that.
 
 The network has no titles for collections, and a library would not want every stranger's on its front page. So the operator names them, and a reader can open any other by its id.
 `/` is still the dashboard, with the way in at its top. The room has an address of its own because the dashboard waits for a survey.

@@ -1,9 +1,10 @@
 // The account that the reader is given: what this browser checked, when the revision was saved, and what is only hearsay.
 
-import { type Path, type Proven, below, formatRevision, hex } from "../verify/index.ts";
-import { type Child, day, field, h, link, moment, p, save, soft } from "./dom.ts";
-import type { Edition } from "./gateway.ts";
-import { gapNotice, section } from "./page.ts";
+import { type Chunks, type Path, type Proven, below, formatRevision, hex, makeReceipt } from "../verify/index.ts";
+import { type Child, day, field, fill, h, link, moment, p, save, soft } from "./dom.ts";
+import { download } from "./downloads.ts";
+import type { Edition, Gateway } from "./gateway.ts";
+import { type Page, gapNotice, section } from "./page.ts";
 import { type Place, linkTo, pinned } from "./place.ts";
 import { gatewayURL, genesis, memory, settings } from "./settings.ts";
 
@@ -44,18 +45,31 @@ export function doubts({ proven, floor, hearsay }: Edition, cited: boolean): HTM
   ].filter((doubt) => !!doubt);
 }
 
-/** seal is the line below a title. */
-export function seal(edition: Edition, place: Place, checked: Child): Child[] {
-  const { proven, floor } = edition;
+/** citedNotice says that an address names one revision and, once the gateway has answered, whether there is a newer one. */
+function citedNotice({ proven, floor }: Edition, place: Place, gateway: Gateway): HTMLElement {
+  const notice = h("p.notice", { role: "status" });
+  const text = h("span");
+  fill(notice, text, " ", link(linkTo({ ...place, revision: undefined }), "Go to the newest"));
+  const seen = floor && below(proven.revision, floor.revision) && `This is an earlier revision. This browser has also seen ${formatRevision(floor.revision)}.`;
+  const say = (more: string) => fill(text, seen || `This address always shows this revision, whatever is saved later. ${more}`);
+  say("");
+  gateway.prove(proven.name).then(({ proven: newest, hearsay }) => {
+    if (below(proven.revision, newest.revision)) {
+      fill(text, h("b", {}, "This is an earlier revision. "), `${newest.deleted ? "The folder was withdrawn in" : "There is a newer one,"} ${formatRevision(newest.revision)}, ${savedOn(newest)}.`);
+    } else say(hearsay.fresh ? "The gateway says that it is still the newest." : "There may be a newer one.");
+  }, () => say("This browser could not find out whether there is a newer one."));
+  return notice;
+}
+
+/** seal is what comes below a title. */
+export function seal(edition: Edition, place: Place, gateway: Gateway, checked: Child): Child[] {
+  const { proven } = edition;
   const cautions = doubts(edition, !!place.revision);
-  const superseded = floor && below(proven.revision, floor.revision);
   return [
     h(cautions.length ? "p.seal.doubtful" : "p.seal", {}, h("b", { role: "status" }, checked), ` Revision ${formatRevision(proven.revision)}, ${savedOn(proven)}. `, link(linkTo({ ...place, history: true }), "All revisions")),
     ...cautions,
-    place.revision && h("p.notice", {},
-      superseded ? `This is an earlier revision. This browser has also seen ${formatRevision(floor.revision)}. ` : "This address always shows this revision, whatever is saved later. ",
-      link(linkTo({ ...place, revision: undefined }), "Go to the newest"),
-    ),
+    place.revision && citedNotice(edition, place, gateway),
+    citation(proven, place.path),
   ];
 }
 
@@ -65,9 +79,28 @@ function citation(proven: Proven, path?: Path): HTMLElement {
   const done = h("span.soft", { role: "status" });
   const copy = async () => {
     input.select();
-    await navigator.clipboard?.writeText(address).then(() => (done.textContent = "Copied."), () => {});
+    const copied = await navigator.clipboard?.writeText(address).then(() => true, () => false);
+    done.textContent = copied ? "Copied." : "This browser does not let the page copy. The link is selected, so that you can.";
   };
-  return section("Cite this revision", field("A permanent link", input), h("p.actions", {}, h("button", { click: copy }, "Copy the link"), done));
+  return h("div.citation", {}, field("A permanent link to this revision", input), h("button", { click: copy }, "Copy the link"), done);
+}
+
+/** evidence offers what another program needs to check this. A folder's proof names no file, so its receipt is offered first. */
+export function evidence(page: Page, { proven, proof, bytes }: Edition, chunks?: Chunks): HTMLElement {
+  const name = `${proven.name} ${formatRevision(proven.revision)}`;
+  const button = (text: string, click: () => unknown) => h("button.quiet", { click }, text);
+  if (!chunks) return h("p.actions", {}, button("Download the proof", () => save(`${name}.proof`, proof)));
+  const progress = h("progress", { hidden: "", "aria-label": "Making the receipt" });
+  const receipt = async () => {
+    if (!progress.hidden) return;
+    progress.hidden = false;
+    await download(page, `${name}.receipt`, makeReceipt(proof, bytes, chunks).then((parts) => new Blob(parts as BlobPart[])), progress);
+    progress.hidden = true;
+  };
+  return section("Evidence to keep",
+    soft("The receipt has the name and hash of every file in this revision. The proof alone names no file."),
+    h("p.actions", {}, button("Download the folder’s receipt", receipt), progress, button("Download the folder’s proof", () => save(`${name}.proof`, proof))),
+  );
 }
 
 /** account is the column beside a folder or a file. */
@@ -89,7 +122,5 @@ export function account(edition: Edition, place: Place, writersDate: bigint | un
         ? soft("The checks are only as good as this page, so keep a copy that came from someone you trust.")
         : soft("This page itself came from the gateway, which could have altered it. To rule that out, use ", link("#/", "a copy of your own"), "."),
     ),
-    citation(proven, place.path),
-    h("p.actions", {}, h("button.quiet", { click: () => save(`${proven.name} ${formatRevision(proven.revision)}.proof`, edition.proof) }, "Download the proof")),
   ];
 }

@@ -2,11 +2,12 @@
 
 import * as v from "../verify/index.ts";
 import { doubts, savedOn, tick } from "./account.ts";
+import { Catalogue } from "./catalogue.ts";
 import { field, fill, h, legible, link, p, soft } from "./dom.ts";
 import { collectionsSeen, foldersSeen } from "./floors.ts";
 import { extent } from "./folder.ts";
 import { Gateway, Lie, Problem, Withdrawn, distrustCache } from "./gateway.ts";
-import { Catalogue, type Page, hearsay, listNotice, section } from "./page.ts";
+import { type Page, hearsay, listNotice, section } from "./page.ts";
 import { linkTo, parsePlace } from "./place.ts";
 import { collectionTitle, gatewayURL, genesis, memory, settings } from "./settings.ts";
 
@@ -28,6 +29,7 @@ function chooseGateway(address: string): string {
 
 function follow(answer: string): string {
   const [address, fragment = `/${answer}`] = answer.split("#");
+  if (answer.includes("#/") && !parsePlace(`#${fragment}`)) return "This link is damaged. Perhaps a part of it was lost in copying, or something was added at its end.";
   if (!parsePlace(`#${fragment}`)) return "That is neither a link to a reading room nor a collection’s id, which has 64 letters and digits.";
   if (settings.standalone && !gatewayURL() && /^https?:/.test(address)) chooseGateway(address);
   location.hash = fragment;
@@ -56,7 +58,7 @@ export function showHome(page: Page) {
 }
 
 export async function showCollection(page: Page, collection: string) {
-  const gateway = new Gateway(collection, page.signal);
+  const gateway = new Gateway(collection, page.fetching);
   page.crumbs();
   const { items, gap, fresh } = await gateway.folders();
   // A folder that this browser has seen is asked for even if the gateway no longer lists it.
@@ -77,13 +79,14 @@ export async function showCollection(page: Page, collection: string) {
     }
   }
 
-  const catalogue = new Catalogue("folder", 25, h("ul.shelf"));
-  for (const name of [...titles.keys()].sort()) {
-    catalogue.add(`${name}\n${titles.get(name)}`, () => {
+  const catalogue = new Catalogue("folder", 25, h("ul.shelf"), { spot: page.spot, scope: ". Open one to search its files." });
+  for (const [name, title] of titles) {
+    const make = () => {
       const item = h("li", {}, soft("Checking…"));
       describe(item, name);
       return item;
-    });
+    };
+    catalogue.add({ name: `${name}\n${title}`, order: title || name, make });
   }
   catalogue.draw();
   page.show(collectionTitle(collection), {

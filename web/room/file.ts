@@ -2,9 +2,11 @@
 
 import * as v from "../verify/index.ts";
 import { tick } from "./account.ts";
-import { type Child, fill, h, save, size, soft } from "./dom.ts";
+import { type Child, fill, h, size, soft } from "./dom.ts";
+import { download } from "./downloads.ts";
 import type { Page } from "./page.ts";
 import { stream } from "./stream.ts";
+import { asText } from "./text.ts";
 
 const types: Record<string, string> = {
   png: "image/png", jpg: "image/jpeg", jpeg: "image/jpeg", gif: "image/gif", webp: "image/webp", avif: "image/avif", bmp: "image/bmp", svg: "image/svg+xml",
@@ -22,18 +24,6 @@ const textBytes = 250_000;
 /** chunksAhead is how many chunks are fetched at once. Browsers open six connections to a gateway. */
 const chunksAhead = 5;
 
-/** asText returns nothing for bytes that are not text. The last character may have been cut short. */
-function asText(bytes: v.Bytes): string | undefined {
-  const marked = { "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.subarray(0, 2).join()];
-  let text;
-  try {
-    text = new TextDecoder(marked ?? "utf-8", { fatal: true }).decode(bytes, { stream: true });
-  } catch {
-    text = new TextDecoder("windows-1252").decode(bytes);
-  }
-  return /[\0-\x08\x0e-\x19]|^%PDF-/.test(text) ? undefined : text;
-}
-
 export class FileView {
   /** These two say how much has been checked: below the title, and in the account. */
   readonly verdict = h("span", {}, "Proof checked.");
@@ -44,8 +34,9 @@ export class FileView {
   private all?: Promise<Blob>;
 
   constructor(private page: Page, private name: string, private file: v.Entry, private chunks: v.Chunks, ...otherActions: Child[]) {
-    const download = () => this.whole().then((bytes) => save(name, bytes)).catch(page.fail);
-    this.actions = h("p.actions", {}, h("button.primary", { click: download }, `Download (${size(file.size)})`), ...otherActions, this.progress);
+    let running: Promise<unknown> | undefined;
+    const click = () => (running ??= download(page, name, this.whole(), this.progress).finally(() => (running = undefined)));
+    this.actions = h("p.actions", {}, h("button.primary", { click }, `Download (${size(file.size)})`), ...otherActions, this.progress);
   }
 
   /** whole fetches and checks all of the file, once. The browser keeps a large Blob on disk. */
@@ -73,10 +64,10 @@ export class FileView {
     const cut = this.file.size > textBytes;
     const parts = [];
     if (cut) for await (const part of v.readFile(this.chunks, this.file, 0n, BigInt(textBytes))) parts.push(part);
-    const text = asText(cut ? v.concat(...parts) : new Uint8Array(await (await this.whole()).arrayBuffer()));
-    if (!text) return this.none(text === "" ? "This file is empty." : "There is no preview for this kind of file.");
-    const prose = ["txt", "text", "md", ""].includes(extension(this.name)) && !/\S {3,}\S|\t/.test(text);
-    fill(this.preview, h(prose ? "pre.prose" : "pre", { dir: "auto" }, text), cut && soft(`This is the first ${size(textBytes)}. Download the file for the rest.`));
+    const bytes = cut ? v.concat(...parts) : new Uint8Array(await (await this.whole()).arrayBuffer());
+    const text = bytes.length > 0 && asText(bytes, cut, ["txt", "text", "md", ""].includes(extension(this.name)));
+    if (!text) return this.none(bytes.length ? "There is no preview for this kind of file." : "This file is empty.");
+    fill(this.preview, ...text, cut && soft(`This is the first ${size(textBytes)}. Download the file for the rest.`));
     if (cut && !this.all) fill(this.verdict, "All that is shown was checked.");
   }
 

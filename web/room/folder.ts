@@ -1,11 +1,12 @@
 // The views of one folder: what is at a path in it, and its revisions.
 
 import * as v from "../verify/index.ts";
-import { account, savedOn, seal, tick } from "./account.ts";
+import { account, evidence, savedOn, seal, tick } from "./account.ts";
+import { Catalogue, type Item } from "./catalogue.ts";
 import { type Child, counted, facts, fill, h, legible, link, moment, p, readable, shortDay, size, soft } from "./dom.ts";
 import { FileView, typeOf } from "./file.ts";
 import { type Edition, Gateway, Lie, Problem } from "./gateway.ts";
-import { Catalogue, type Crumb, type Page, hearsay, listNotice, section } from "./page.ts";
+import { type Crumb, type Page, hearsay, listNotice, section } from "./page.ts";
 import { type Place, escapePath, linkTo, pinned } from "./place.ts";
 import { collectionTitle, gatewayURL } from "./settings.ts";
 
@@ -20,32 +21,42 @@ function crumbs(place: Place, title: string, path: v.Path): Crumb[] {
 }
 
 export async function showFolder(page: Page, place: Place & { name: string }) {
-  const gateway = new Gateway(place.collection, page.signal);
+  const gateway = new Gateway(place.collection, page.fetching);
   const path = place.path ?? "";
   page.crumbs(...crumbs(place, legible(place.name), path));
   const edition = await gateway.open(place.name, place.revision, place.manifest);
-  if (!v.isManifest(edition.bytes)) return showBlock(page, place, edition);
+  if (!v.isManifest(edition.bytes)) return showBlock(page, place, edition, gateway);
 
   const folder = v.parseManifest(edition.bytes);
   const title = legible(folder.label?.title || place.name);
   page.crumbs(...crumbs(place, title, path));
   const entry = path ? await folder.lookUp(gateway.chunks, path) : undefined;
   if (path && !entry) throw new Problem("Not in this revision", `Revision ${v.formatRevision(edition.proven.revision)} has nothing called “${readable(path)}”, and this browser has checked that.`);
-  if (entry?.kind === "file") return showFile(page, place, edition, folder, entry, gateway.chunks);
+  if (entry?.kind === "file") return showFile(page, place, edition, folder, entry, gateway);
 
   const show = (...body: Child[]) => page.show(entry ? readable(v.baseOf(path)) : title, {
-    lead: [!entry && !!folder.label?.note && h("p.note", { dir: "auto" }, folder.label.note), !entry && soft(`${extent(folder)} in all`), ...seal(edition, place, "Checked by this browser.")],
+    lead: [!entry && !!folder.label?.note && h("p.note", { dir: "auto" }, folder.label.note), !entry && soft(`${extent(folder)} in all`), ...seal(edition, place, gateway, "Checked by this browser.")],
     body,
-    aside: account(edition, place, folder.label?.date, tick("Every name, size and date in this list is what was saved in that revision, and none has been left out.")),
+    aside: [...account(edition, place, folder.label?.date, tick("Every name, size and date in this list is what was saved in that revision, and none has been left out.")), evidence(page, edition, gateway.chunks)],
   });
   if (entry?.kind === "link") return show(h("p.blank", {}, `This is a link to “${readable(entry.target!)}”. Links are kept, but never followed.`));
 
   const rows = h("tbody");
   const header = h("tr", {}, ...["Name", "Size", "Changed"].map((text) => h("th", { scope: "col" }, text)));
-  const catalogue = new Catalogue("item", 500, rows, h("table", {}, h("thead", {}, header), rows));
+  const catalogue = new Catalogue("item", 500, rows, { container: h("table", {}, h("thead", {}, header), rows), spot: page.spot });
+  const item = (e: v.Entry): Item => {
+    const below = readable(e.path.slice(path ? path.length + 1 : 0));
+    return { name: readable(v.baseOf(e.path)), order: below, first: e.kind === "dir", make: () => row(place, e, below) };
+  };
+  catalogue.alsoSearch((async function* () {
+    for await (const e of folder.listDeeper(gateway.chunks, path)) {
+      if (page.signal.aborted) return;
+      yield item(e);
+    }
+  })(), page.fail);
   let count = 0;
   for await (const e of folder.list(gateway.chunks, path)) {
-    catalogue.add(readable(v.baseOf(e.path)), () => row(place, e), e.kind === "dir");
+    catalogue.add(item(e));
     if (++count % 2000 > 0) continue;
     catalogue.loading = true;
     catalogue.draw();
@@ -56,8 +67,7 @@ export async function showFolder(page: Page, place: Place & { name: string }) {
   if (!catalogue.element.isConnected) show(count ? catalogue.element : h("p.blank", {}, "This folder is empty."));
 }
 
-function row(place: Place, e: v.Entry): HTMLElement {
-  const name = readable(v.baseOf(e.path));
+function row(place: Place, e: v.Entry, name: string): HTMLElement {
   const icon = e.kind === "file" ? typeOf(name).split("/")[0] || "file" : e.kind;
   return h("tr", {},
     h("td", {}, h(`a.entry.${icon}`, { href: linkTo({ ...place, path: e.path }) }, h("bdi", {}, name))),
@@ -66,34 +76,38 @@ function row(place: Place, e: v.Entry): HTMLElement {
   );
 }
 
-function showFile(page: Page, place: Place, edition: Edition, folder: v.Folder, file: v.Entry, chunks: v.Chunks) {
+function showFile(page: Page, place: Place, edition: Edition, folder: v.Folder, file: v.Entry, gateway: Gateway) {
   const name = readable(v.baseOf(file.path));
   const stored = `${gatewayURL()}/files/${place.collection}/${encodeURIComponent(edition.proven.name)}/${escapePath(file.path)}?revision=${v.formatRevision(edition.proven.revision)}`;
-  const view = new FileView(page, name, file, chunks, /\.(x?html?|pdf)$/i.test(name) && link(stored, "Open at the gateway, unchecked"));
+  const view = new FileView(page, name, file, gateway.chunks, /\.(x?html?|pdf)$/i.test(name) && link(stored, "Open at the gateway, unchecked"));
   page.show(name, {
-    lead: seal(edition, place, view.verdict),
+    lead: seal(edition, place, gateway, view.verdict),
     body: [view.actions, view.preview, facts({
       "Size": counted(file.size, "byte"),
       "Last changed": `${moment(milliseconds(file))}, by its writer’s clock`,
       "SHA-256": file.sha256 && h("code", {}, v.hex(file.sha256)),
     })],
-    aside: account(edition, place, folder.label?.date, view.checked),
+    aside: [...account(edition, place, folder.label?.date, view.checked), evidence(page, edition, gateway.chunks)],
   });
   return view.showPreview();
 }
 
 /** showBlock shows a block that is not a folder, as a file of one chunk. */
-function showBlock(page: Page, place: Place, edition: Edition) {
+function showBlock(page: Page, place: Place, edition: Edition, gateway: Gateway) {
   const { name, content: hash, revision } = edition.proven;
   if (place.path) throw new Problem("Not in this revision", `In revision ${v.formatRevision(revision)}, “${legible(name)}” is a single block and not a folder.`);
   const size = BigInt(edition.bytes.length);
   const view = new FileView(page, legible(name), { path: "", kind: "file", permissions: 0, modified: 0n, size, content: { size, depth: 0, hash } }, async () => edition.bytes);
-  page.show(legible(name), { lead: seal(edition, place, view.verdict), body: [view.actions, view.preview], aside: account(edition, place, undefined, view.checked) });
+  page.show(legible(name), {
+    lead: seal(edition, place, gateway, view.verdict),
+    body: [view.actions, view.preview],
+    aside: [...account(edition, place, undefined, view.checked), evidence(page, edition)],
+  });
   return view.showPreview();
 }
 
 export async function showHistory(page: Page, place: Place & { name: string }) {
-  const gateway = new Gateway(place.collection, page.signal);
+  const gateway = new Gateway(place.collection, page.fetching);
   const trail = (title: string) => page.crumbs(...crumbs({ ...place, revision: undefined }, legible(title), place.path ?? ""));
   trail(place.name);
   const { proofs, newest, cut, hearsay: said } = await gateway.history(place.name);
@@ -115,13 +129,14 @@ export async function showHistory(page: Page, place: Place & { name: string }) {
     if (folder?.label?.note) heading.after(h("p", { dir: "auto" }, folder.label.note));
   }
 
-  const catalogue = new Catalogue("revision", 25, h("ol.shelf"), undefined, false);
+  const catalogue = new Catalogue("revision", 25, h("ol.shelf"), { asAdded: true, spot: page.spot });
   for (const proof of proofs) {
-    catalogue.add("", () => {
+    const make = () => {
       const item = h("li", {}, soft("Checking…"));
       describe(item, proof).catch(page.fail);
       return item;
-    });
+    };
+    catalogue.add({ name: "", make });
   }
   catalogue.draw();
   page.show("Revisions", {

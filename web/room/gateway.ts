@@ -44,6 +44,25 @@ export const distrustCache = () => void (cache = "reload");
 
 let trusted = genesis;
 
+/** silenceSeconds is three times as long as a gateway waits for a network that sends it nothing. */
+const silenceSeconds = 30;
+/** A browser queues requests, so one is given up only if the gateway has sent nothing for any of them. */
+let lastHeard = 0;
+
+/** watch returns a controller that also aborts with the signal, and with a Problem once the gateway has been silent for too long. */
+function watch(signal: AbortSignal): AbortController {
+  const request = new AbortController();
+  const began = performance.now();
+  const timer = setInterval(() => {
+    if (performance.now() - Math.max(began, lastHeard) < silenceSeconds * 1000) return;
+    request.abort(new Problem("The gateway does not answer", `This browser has had nothing from ${gatewayURL()} for ${silenceSeconds} seconds.`));
+  }, 1000);
+  request.signal.addEventListener("abort", () => clearInterval(timer));
+  signal.addEventListener("abort", () => request.abort(), { signal: request.signal });
+  if (signal.aborted) request.abort();
+  return request;
+}
+
 /** A Gateway reads one collection, until its signal aborts. */
 export class Gateway {
   private kept = new Map<string, Promise<v.Bytes>>();
@@ -64,16 +83,19 @@ export class Gateway {
     const parts = [];
     let reply: Response;
     let cut = false;
+    const request = watch(this.signal);
     try {
-      reply = await fetch(gatewayURL() + path, { signal: this.signal, headers, cache, credentials: "omit" });
+      reply = await fetch(gatewayURL() + path, { signal: request.signal, headers, cache, credentials: "omit" });
       const body = reply.body!.getReader();
       for (let part, room = reply.ok ? limit : Infinity; (part = (await body.read()).value); ) {
         parts.push(part);
+        lastHeard = performance.now();
         if ((cut = (room -= part.length) < 0) || !reply.ok) break;
       }
-      if (cut) body.cancel().catch(() => {});
     } catch {
-      throw new Problem("The gateway does not answer", `This browser could not get an answer from ${gatewayURL()}.`);
+      throw request.signal.reason instanceof Problem ? request.signal.reason : new Problem("The gateway does not answer", `This browser could not get an answer from ${gatewayURL()}.`);
+    } finally {
+      request.abort(); // This also drops the rest of a reply that was cut.
     }
     const says = (header: string) => reply.headers.get(`Lanternpost-${header}`) === "true";
     const bytes: v.Bytes = v.concat(...parts);
@@ -141,8 +163,8 @@ export class Gateway {
     return bytes;
   }
 
-  /** open returns the given revision of a block, or else the newest. */
-  async open(name: string, revision?: v.Revision, manifest = ""): Promise<Edition> {
+  /** prove returns the checked proof of the given revision of a block, or else of the newest. That may be a tombstone. */
+  async prove(name: string, revision?: v.Revision): Promise<Omit<Edition, "bytes">> {
     const floor = floorOf(this.collection, name);
     const query = revision ? `?revision=${v.formatRevision(revision)}&proof` : "?proof";
     let { found, bytes: proof, hearsay } = await this.get(this.block(name) + query, v.maxProofBytes, revision ? undefined : floor);
@@ -158,12 +180,22 @@ export class Gateway {
       const gap = hearsay.gap ? " It also reports a gap: the network has lost some of its records, and this may have been among them." : "";
       throw new Problem("Not found", `The gateway says that there is no ${what}. That is only its word.${gap}`);
     }
-    if (revision && (v.formatRevision(revision) !== v.formatRevision(proven.revision) || !v.hex(proven.content).startsWith(manifest))) {
-      throw altered("it is not the revision that this link cites");
-    }
+    if (revision && v.formatRevision(revision) !== v.formatRevision(proven.revision)) throw altered("it is not the revision that this link cites");
     if (!revision && floor && v.below(proven.revision, floor.revision)) throw older(floor, `offers ${v.formatRevision(proven.revision)} as the newest`);
+    return { proven, proof, floor, hearsay };
+  }
+
+  /** open returns the given revision of a block, or else the newest. */
+  async open(name: string, revision?: v.Revision, manifest = ""): Promise<Edition> {
+    const edition = await this.prove(name, revision);
+    const { proven } = edition;
+    // No gateway can forge a proof, so it is not the one to blame for this.
+    if (!v.hex(proven.content).startsWith(manifest)) {
+      throw new Problem("This link is damaged, or cites something else",
+        `Revision ${v.formatRevision(proven.revision)} has a valid proof, but not the hash that is in the link. Compare the link with its source. If it is exact, the network’s peers have signed two revisions with this number, and another gateway may have the other.`);
+    }
     if (proven.deleted) throw new Withdrawn("This folder was withdrawn", `A writer of the collection deleted “${name}” in revision ${v.formatRevision(proven.revision)}, and this browser has checked the proof of that.`);
-    return { proven, proof, bytes: await this.content(proven), floor, hearsay };
+    return { ...edition, bytes: await this.content(proven) };
   }
 
   private fetchChunk = v.checked(async (blob) => {

@@ -11,7 +11,7 @@ async function show(page: Page, place?: Place) {
   if (["", "#/"].includes(location.hash)) return showHome(page);
   if (location.hash === "#/receipt") return showReceipt(page);
   page.crumbs();
-  if (!place) throw new Problem("This link is damaged", "It does not name a collection, a folder or a file. Perhaps a part of it was lost in copying.");
+  if (!place) throw new Problem("This link is damaged", "It does not name a collection, a folder or a file. Perhaps a part of it was lost in copying, or a full stop or a bracket was added at its end.");
   if (!place.name) return showCollection(page, place.collection);
   return (place.history ? showHistory : showFolder)(page, { ...place, name: place.name });
 }

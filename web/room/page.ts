@@ -1,24 +1,45 @@
-// The frame that every view fills in, and the list with a filter that several of them use.
+// The frame that every view fills in.
 
 import { Invalid } from "../verify/index.ts";
-import { type Child, counted, field, fill, h, link, p, soft } from "./dom.ts";
+import { type Child, fill, h, link, p, soft } from "./dom.ts";
 import { Lie, Problem, distrustCache } from "./gateway.ts";
 import { type Place, linkTo } from "./place.ts";
+import { returnTo, takeSpot } from "./spot.ts";
 
 export type Crumb = [text: string, href: string];
+
+/** slowMilliseconds is how long a reader waits before being told why. */
+const slowMilliseconds = 5000;
 
 /** A Page is one visit to one address. Once the reader has moved on or it has failed, nothing more of it is shown. */
 export class Page {
   private leaving = new AbortController();
   readonly signal = this.leaving.signal;
+  private fetches = new AbortController();
+  /** This aborts after `signal`, once the page's downloads have ended too. */
+  readonly fetching = this.fetches.signal;
+  private downloads = 0;
+  readonly spot = takeSpot(this.signal);
   private main = document.querySelector("main")!;
   private trail = h("nav.trail", { "aria-label": "You are here" });
 
   constructor(private place: Place | undefined, private retry: () => void, private takesFocus: boolean) {
-    fill(this.main, this.trail, h("p.waiting", { role: "status" }, "Fetching and checking…"));
+    const waiting = h("p.waiting", { role: "status" }, "Fetching and checking…");
+    fill(this.main, this.trail, waiting);
+    setTimeout(() => waiting.append(" The gateway is slow to answer."), slowMilliseconds);
   }
 
-  leave = () => this.leaving.abort();
+  leave() {
+    this.leaving.abort();
+    if (!this.downloads) this.stopFetching();
+  }
+
+  stopFetching = () => this.fetches.abort();
+
+  keepFetchingUntil(ended: AbortSignal) {
+    this.downloads++;
+    ended.addEventListener("abort", () => !--this.downloads && this.signal.aborted && this.stopFetching());
+  }
 
   crumbs(...crumbs: Crumb[]) {
     const all: Crumb[] = [["Collections", "#/"], ...crumbs];
@@ -30,12 +51,12 @@ export class Page {
     const heading = h("h1", { tabindex: "-1" }, h("bdi", {}, title));
     fill(this.main, this.trail, h("div.lead", {}, heading, ...(parts.lead ?? [])), h("div.body", {}, ...parts.body), parts.aside && h("aside", {}, ...parts.aside));
     this.announce(title, heading);
+    returnTo(this.spot, this.main, this.signal);
   }
 
   private announce(title: string, heading: HTMLElement) {
     document.title = `${title} · Reading room`;
     if (this.takesFocus) heading.focus({ preventScroll: true });
-    scrollTo(0, 0);
   }
 
   /** fail takes down all that is shown, a film that is playing included, and says why. */
@@ -57,49 +78,8 @@ export class Page {
     ));
     this.takesFocus = true;
     this.announce(problem.headline, heading);
+    scrollTo(0, 0);
   };
-}
-
-const fold = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
-
-/** A Catalogue shows items some at a time, with a filter by name. It makes each row only when it is first shown. */
-export class Catalogue {
-  private items: { name: string; first: boolean; make: () => HTMLElement; row?: HTMLElement }[] = [];
-  private limit: number;
-  private filter = h<HTMLInputElement>("input", { type: "search", autocomplete: "off", spellcheck: "false", input: () => ((this.limit = this.step), this.draw()) });
-  private count = h("p.soft", { role: "status" });
-  private more = h("button", { click: () => this.showMore() }, "Show more");
-  readonly element: HTMLElement;
-  /** Whether more items are on their way. */
-  loading = false;
-
-  /** The rows go into `rows`, which is `container` or a part of it. */
-  constructor(private noun: string, private step: number, private rows: HTMLElement, private container = rows, filtered = true) {
-    this.limit = step;
-    this.element = h("div.catalogue", {}, h("div.tools", {}, filtered && field("Filter by name", this.filter), this.count), container, this.more);
-  }
-
-  /** Items are shown in the order in which they were added, except that those marked `first` come before the rest. */
-  add = (name: string, make: () => HTMLElement, first = false) => this.items.push({ name: fold(name), first, make });
-
-  private showMore() {
-    const shown = this.limit;
-    this.limit += this.step;
-    this.draw();
-    this.rows.children[shown]?.querySelector("a")?.focus();
-  }
-
-  draw() {
-    const wanted = fold(this.filter.value.trim());
-    const found = this.items.filter((item) => item.name.includes(wanted)).sort((a, b) => +b.first - +a.first);
-    const rows = found.slice(0, this.limit).map((item) => (item.row ??= item.make()));
-    // Rows that stay where they are must not be moved, or one of them would lose the keyboard's focus.
-    if ([...this.rows.children].every((row, i) => row === rows[i])) this.rows.append(...rows.slice(this.rows.children.length));
-    else fill(this.rows, ...rows);
-    this.count.textContent = (wanted ? `${found.length.toLocaleString("en-GB")} of ` : "") + counted(this.items.length, this.noun) + (this.loading ? " so far…" : "");
-    this.more.hidden = found.length <= this.limit;
-    this.container.hidden = found.length === 0;
-  }
 }
 
 export const section = (title: string, ...children: Child[]) => h("section", {}, h("h2", {}, title), ...children);

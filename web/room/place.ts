@@ -34,14 +34,18 @@ export function parsePlace(fragment: string): Place | undefined {
   if (!match) return;
   const query = new URLSearchParams(match[4]);
   const revision = parseRevision(query.get("revision") ?? "");
-  if (query.has("revision") && !revision) return;
+  const manifest = query.get("manifest")?.toLowerCase();
+  // A link that has lost its end, or gained a full stop from the sentence around it, must not be read as another.
+  const mangled = (key: string) => ["revision", "manifest", "history"].some((known) => key !== known && (known.startsWith(key) || key.startsWith(known)));
+  if ([...query.keys()].some(mangled) || (query.has("revision") && !revision)) return;
+  if (manifest !== undefined && !(revision && /^[0-9a-f]{32,64}$/.test(manifest))) return;
   try {
     return {
       collection: match[1].toLowerCase(),
       name: decodeURIComponent(match[2] ?? ""),
       path: (match[3] ?? "").replace(/%([0-9a-f]{2})/gi, (_, byte) => String.fromCharCode(parseInt(byte, 16))),
       revision,
-      manifest: query.get("manifest") ?? undefined,
+      manifest,
       history: query.has("history"),
     };
   } catch {

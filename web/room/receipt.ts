@@ -2,9 +2,10 @@
 
 import * as v from "../verify/index.ts";
 import { savedOn, signatures, tick, unanchored, whenSaved } from "./account.ts";
+import { Catalogue } from "./catalogue.ts";
 import { counted, facts, field, fill, h, legible, readable, soft } from "./dom.ts";
 import { extent } from "./folder.ts";
-import { Catalogue, type Page, hearsay, section } from "./page.ts";
+import { type Page, hearsay, section } from "./page.ts";
 import { genesis } from "./settings.ts";
 
 /** A browser takes milliseconds to open a file, so several are read at once. Each holds at most one chunk in memory. */
@@ -51,19 +52,30 @@ async function compare(receipt: v.Receipt, chosen: File[], progress: (done: numb
   const links = receipt.entries.filter((e) => e.kind === "link");
   const [linkPaths, linkedTo] = [new Set(links.map((e) => e.path)), new Set(links.map(destination))];
   const files = receipt.entries.filter((e) => e.kind === "file");
-  let unseen = 0;
+  const unseen: v.Path[] = [];
   async function check(entry: v.Entry) {
     const copy = copies.get(asShown(entry.path));
     copies.delete(asShown(entry.path));
-    if (!copy && within(v.parentOf(entry.path), linkedTo)) unseen++;
-    else if (!copy && !isUTF8(entry.path)) unseen++;
+    if (!copy && within(v.parentOf(entry.path), linkedTo)) unseen.push(entry.path);
+    else if (!copy && !isUTF8(entry.path)) unseen.push(entry.path);
     else if (!copy) differences.push(`${readable(entry.path)} is missing`);
     else if (!(await v.matches(receipt.chunks, entry, { size: copy.size, read: (from, to) => bytesOf(copy.slice(from, to)) }))) differences.push(`${readable(entry.path)} differs`);
   }
   for (let done = 0; done < files.length; progress((done += filesAtOnce))) await Promise.all(files.slice(done, done + filesAtOnce).map(check));
   const atLinks = [...copies.keys()].filter((path) => within(path, linkPaths));
   for (const path of copies.keys()) if (!within(path, linkPaths)) differences.push(`${readable(path)} is not in the receipt`);
-  return { differences: differences.sort(), unseen, atLinks, links: links.length };
+  const filled = new Set(receipt.entries.map((e) => v.parentOf(e.path)));
+  const folders = receipt.entries.filter((e) => e.kind === "dir").map((e) => e.path);
+  const doubts: [v.Path[], noun: string, why: string][] = [
+    [unseen, "file", "It is missing, or this browser hides it because a link leads to its folder or its name is not UTF-8."],
+    [links.map((e) => e.path), "link", "A browser cannot see links."],
+    [atLinks, "file", "The receipt has a link there. This browser may have followed it, or something else may have taken its place."],
+    [folders.filter((path) => !filled.has(path)), "empty folder", "A browser cannot see those."],
+    [folders.filter((path) => v.baseOf(path).includes("\\")), "folder name", "A browser may take a backslash in it for a slash."],
+  ];
+  const uncompared = doubts.filter(([paths]) => paths.length).map(([paths, noun, why]) =>
+    h("p.caution", {}, h("b", {}, `${counted(paths.length, noun)} could not be compared. `), paths.length > 1 ? "One is “" : "It is “", h("bdi", {}, readable(paths[0])), `”. ${why}`));
+  return { differences, compared: files.length - unseen.length, uncompared };
 }
 
 function comparison(page: Page, receipt: v.Receipt): HTMLElement {
@@ -71,21 +83,17 @@ function comparison(page: Page, receipt: v.Receipt): HTMLElement {
   const report = async () => {
     const progress = h<HTMLProgressElement>("progress", { max: `${receipt.folder.files}`, "aria-label": "Files compared" });
     fill(result, progress);
-    const { differences: found, unseen, atLinks, links } = await compare(receipt, [...input.files!], (done) => (progress.value = done));
+    const { differences: found, compared, uncompared } = await compare(receipt, [...input.files!], (done) => (progress.value = done));
     if (!progress.isConnected) return; // The reader has chosen another folder since.
-    const partly = unseen > 0 && h("p.caution", {}, h("b", {}, `${counted(unseen, "file")} could not be compared. `),
-      "They are missing, or this browser hides them because a link leads to their folder or their name is not UTF-8. The command ", h("code", {}, "lanternpost verify"), " can tell.");
-    const suspect = atLinks.length > 0 && h("p.caution", {}, h("b", {}, `${counted(atLinks.length, "file")} could not be checked, such as ${readable(atLinks[0])}. `),
-      "The receipt has a link there. This browser may have followed it, or something else may have taken its place. The command ", h("code", {}, "lanternpost verify"), " can tell.");
-    if (!found.length && (partly || suspect)) return fill(result, partly, suspect, soft("All the others match."));
-    const linksUnseen = links > 0 && soft(`A browser cannot see links, so the receipt’s ${counted(links, "link")} went unchecked.`);
-    const blindSpot = h("p.note", {}, "It would not show a link that has been added, the folder that one leads to, or a name that is not UTF-8, and may take a backslash in a folder’s name for a slash. The command ",
-      h("code", {}, "lanternpost verify"), " sees those too.");
-    if (!found.length) return fill(result, h("p.seal", {}, h("b", {}, "The files match."), ` This browser shows the receipt’s ${counted(receipt.folder.files, "file")} there, byte for byte, and no others.`), linksUnseen, blindSpot);
+    const blindSpot = soft("This browser would not show a link that has been added, the folder that one leads to, an empty folder, or a name that is not UTF-8, and may take a backslash in a folder’s name for a slash. The command ",
+      h("code", {}, "lanternpost verify"), " compares all of those too.");
+    const same = ` It compared ${counted(compared, "file")} byte for byte, and found no difference.`;
+    if (!found.length && uncompared.length) return fill(result, h("p.seal.doubtful", {}, h("b", {}, "This browser can compare only a part of this folder."), same), ...uncompared, blindSpot);
+    if (!found.length) return fill(result, h("p.seal", {}, h("b", {}, "Every file in the receipt is there, and this browser sees no other."), same), blindSpot);
     const list = new Catalogue("difference", 500, h("ul.differences"));
-    for (const text of found) list.add(text, () => h("li", {}, text));
+    for (const text of found) list.add({ name: text, make: () => h("li", {}, text) });
     list.draw();
-    fill(result, alarm("The files do not match.", "That folder is not the one that was saved."), partly, suspect, list.element);
+    fill(result, alarm("The files do not match.", "That folder is not the one that was saved."), ...uncompared, list.element);
   };
   const input = h<HTMLInputElement>("input", { type: "file", webkitdirectory: "", change: () => report().catch(page.fail) });
   return h("div.step", {}, field("A folder on this device to compare with it", input), result);

@@ -4,6 +4,9 @@ import type { Bytes } from "../verify/index.ts";
 import { settings } from "./settings.ts";
 import type { RangeWanted } from "./worker.ts";
 
+/** workerMilliseconds bounds the wait for the worker, whose script comes from a gateway that may have hung. */
+const workerMilliseconds = 10_000;
+
 /** controlled reports whether the worker now answers for this page. Browsers allow one only on HTTPS or localhost, and not for a file. */
 async function controlled(): Promise<boolean> {
   try {
@@ -20,7 +23,8 @@ async function controlled(): Promise<boolean> {
 
 /** stream returns an address at which a player gets what `read` returns, until the signal aborts. It returns nothing if the browser cannot do that. */
 export async function stream(size: number, type: string, read: (from: number, to: number) => Promise<Bytes | void>, signal: AbortSignal): Promise<string | undefined> {
-  if (!(await controlled())) return;
+  const tooLate = new Promise((resolve) => setTimeout(resolve, workerMilliseconds));
+  if (!(await Promise.race([controlled(), tooLate]))) return;
   const url = new URL(`checked/${crypto.randomUUID()}`, location.href).href;
   navigator.serviceWorker.onmessage = async ({ data, ports: [reply] }: MessageEvent<RangeWanted>) => {
     const bytes = data.url === url && data.from < size && !signal.aborted && (await read(data.from, Math.min(data.to, size)));

@@ -166,8 +166,13 @@ test("a cited link shows its revision for good, to a browser that has seen a new
   await r.follow("Go to the newest");
   await r.sees("My dear Ada");
 
-  await r.page.goto(cited.replace(/manifest=./, "manifest=x"));
-  await r.isWarned("not the revision that this link cites");
+  const otherHash = cited.slice(0, -1) + (cited.endsWith("0") ? "1" : "0");
+  for (const damaged of [cited + ".", cited + ")", cited.slice(0, -9), cited.replace(/sion=.*/, ""), cited.replace(/manifest=./, "manifest=x"), otherHash, r.address + toAda + "?history."]) {
+    await r.go(new URL(damaged).hash);
+    await r.sees("This link is damaged");
+    assert.equal(await r.page.locator("pre, .seal, .alarm").count(), 0);
+    assert.doesNotMatch(await r.page.innerText("main"), /dishonest/);
+  }
   r.gateway.conduct = (path, honest) => honest(path.replace(`revision=${library.first}`, `revision=${library.second}`));
   await r.go(`${toAda}?revision=${library.first}`);
   await r.isWarned("not the revision that this link cites");
@@ -409,11 +414,11 @@ test("a copy checks a receipt and a folder with no network", async (t) => {
   await r.sees("The receipt is valid.", "The Skerry Point Lighthouse Papers");
   cpSync(library.at("papers"), library.at("changed"), { recursive: true, filter: (path) => !path.endsWith("Correspondence") });
   await r.page.getByLabel("A folder on this device").setInputFiles(library.at("changed"));
-  await r.sees("The files match.");
+  await r.sees("can compare only a part of this folder", "compared 2,508 files byte for byte", "1 link could not be compared. It is “Correspondence”");
   // A link leads to this folder, so Chromium may hide it. Its absence is then neither a match nor a difference.
   cpSync(library.at("changed"), library.at("hidden"), { recursive: true, filter: (path) => !path.endsWith("Letters") });
   await r.page.getByLabel("A folder on this device").setInputFiles(library.at("hidden"));
-  await r.sees("3 files could not be compared.", "All the others match.");
+  await r.sees("3 files could not be compared.", "compared 2,505 files byte for byte, and found no difference");
 
   library.write("changed/Relief.mp4", film.map((byte, i) => (i === 9_000_000 ? byte ^ 1 : byte)));
   library.write("changed/Letters/1911 to Ada.txt", letter.replace("Ada", "Eve"));
@@ -443,7 +448,8 @@ test("a folder in which a link has been replaced does not match its receipt", as
   await page.getByLabel("A folder on this device").setInputFiles(library.at("kit"));
   const verdict = page.locator(".step [role=status] > p").first();
   await verdict.waitFor();
-  assert.doesNotMatch(await verdict.innerText(), /The files match/);
+  assert.match(await verdict.innerText(), /can compare only a part/);
+  await page.getByText("1 file could not be compared. It is “install.sh”").waitFor();
 });
 
 test("a name with a backslash does not stand in for a file, and a match says what it cannot see", async () => {
@@ -460,7 +466,7 @@ test("a name with a backslash does not stand in for a file, and a match says wha
     await page.locator(".step [role=status] > p").first().waitFor();
     return page.locator(".step").last().innerText().finally(() => page.close());
   };
-  assert.match(await verdictOn("untouched", () => {}), /The files match.*would not show a link that has been added.*not UTF-8/s);
+  assert.match(await verdictOn("untouched", () => {}), /only a part.*1 folder name could not be compared.*would not show a link that has been added.*not UTF-8/s);
   assert.match(await verdictOn("twin", () => library.write("twin/bin\\setup", "good\n")), /do not match/);
   assert.match(await verdictOn("twin-folder", () => library.write("twin-folder/odd/folder/odd\\name", "odd\n")), /do not match/);
   assert.match(await verdictOn("moved", () => (rmSync(library.at("moved/bin/setup")), library.write("moved/bin\\setup", "good\n"))), /do not match/);
@@ -476,7 +482,8 @@ test("a file whose name is not UTF-8 is neither a match nor a difference", async
   await page.getByLabel("A folder on this device").setInputFiles(library.at("latin"));
   const verdict = page.locator(".step [role=status] > p").first();
   await verdict.waitFor();
-  assert.match(await verdict.innerText(), /1 file could not be compared/);
+  assert.match(await verdict.innerText(), /can compare only a part.*compared 1 file /);
+  await page.getByText("1 file could not be compared").waitFor();
 });
 
 test("a copy reads a folder of 753a175, and no other network's", async (t) => {
@@ -490,6 +497,9 @@ test("a copy reads a folder of 753a175, and no other network's", async (t) => {
   await r.go(`#/${hex(verifyProof(parseGenesis(`${unzip("genesis.json")}`), unzip("proof"), 0n).collection)}/old`);
   await r.page.locator("a.entry.dir").first().click();
   await r.page.locator(".trail a", { hasText: "old" }).click();
+  await r.page.getByLabel("Filter by name").fill("e");
+  await r.sees("here and in the folders below");
+  await r.page.getByLabel("Filter by name").fill("");
   await r.page.locator("a.entry.file").first().click();
   await r.downloads();
   await r.sees("Every byte checked.");
@@ -544,6 +554,176 @@ test("the keyboard alone reaches a file, its download and its revisions", async 
   await r.sees("This is an earlier revision", "Wind 10.");
 });
 
+const texts = `#/${library.collection}/texts`;
+const latin1 = (text: string) => Buffer.from(text, "latin1");
+library.write("texts/russian.txt", latin1("\xcf\xf0\xe8\xe2\xe5\xf2"));
+library.write("texts/declared.html", latin1("<meta charset=windows-1251>\xcf\xf0\xe8\xe2\xe5\xf2"));
+library.write("texts/ending.txt", latin1("caf\xe9"));
+for (const name of ["Zebra", "Émile", "page 10", "Page 2", "apple"]) library.write(`texts/sorted/${name}`, "Grüße");
+library.run("add", "texts", "texts");
+
+test("a preview says when it has guessed the encoding", async (t) => {
+  const r = await reader(t);
+  await r.go(`${texts}/russian.txt`);
+  await r.sees("The encoding is a guess.");
+  await r.page.getByLabel("Read it as").selectOption("windows-1251");
+  await r.sees("Привет");
+  await r.go(`${texts}/ending.txt`);
+  await r.sees("café", "The encoding is a guess.");
+  for (const [name, text] of [["declared.html", "Привет"], ["sorted/apple", "Grüße"]]) {
+    await r.go(`${texts}/${name}`);
+    await r.sees(text);
+    assert.equal(await r.page.getByText("is a guess").count(), 0);
+  }
+  await r.page.goto(`${library.gateway}/files/${library.collection}/texts/declared.html`);
+  await r.sees("Привет");
+});
+
+test("names are sorted as people sort them", async (t) => {
+  const r = await reader(t);
+  await r.go(`${texts}/sorted`);
+  await r.sees("5 items");
+  assert.deepEqual(await r.page.locator("a.entry").allTextContents(), ["apple", "Émile", "Page 2", "page 10", "Zebra"]);
+});
+
+test("the filter finds what is in the folders below, and Back returns to the place", async (t) => {
+  const r = await reader(t);
+  await r.go(papers);
+  await r.page.getByLabel("Filter by name").fill("to ada");
+  await r.sees("1 of 2,511 items, here and in the folders below");
+  await r.follow("Letters/1911 to Ada.txt");
+  await r.sees("My dear Ada");
+  await r.page.goBack();
+  await r.sees("Letters/1911 to Ada.txt");
+
+  await r.go(`${papers}/Logbook`);
+  await r.sees(/^2,500 items$/);
+  await r.page.getByRole("button", { name: "Show more" }).click();
+  const row = r.page.getByRole("link", { name: "day 0800.txt" });
+  await row.scrollIntoViewIfNeeded();
+  const scrolled = await r.page.evaluate(() => scrollY);
+  const isBack = () => r.page.waitForFunction((scrolled) => scrollY === scrolled && document.activeElement!.textContent === "day 0800.txt", scrolled);
+  await row.click();
+  await r.sees("Wind 8.");
+  assert.equal(await r.page.evaluate(() => scrollY), 0);
+  await r.page.goBack();
+  await isBack();
+  await r.page.reload();
+  await isBack();
+});
+
+test("a download goes on when its page is left, and never ends without a word", async (t) => {
+  const r = await reader(t);
+  r.keepsACopy();
+  const leaveADownload = async () => {
+    r.gateway.conduct = honestly;
+    await r.go(`${papers}/Relief.mp4`);
+    await r.sees("Fetch and check");
+    let release!: (conduct: Conduct) => void;
+    const released = new Promise<Conduct>((resolve) => (release = resolve));
+    r.gateway.conduct = async (path, honest) => (await released)(path, async (path) => ((reply) => ({ ...reply, headers: {} }))(await honest(path))); // without headers, nothing is cached
+    await r.page.getByRole("button", { name: /^Download \(/ }).click();
+    await r.follow("Collections");
+    await r.sees("Still fetching and checking Relief.mp4");
+    return release;
+  };
+  const release = await leaveADownload();
+  const [question] = await Promise.all([r.page.waitForEvent("dialog"), r.page.close({ runBeforeUnload: true })]);
+  await question.dismiss();
+  if (process.env.SHOTS) await r.page.screenshot({ path: `${process.env.SHOTS}/download.png` });
+  const [download] = await Promise.all([r.page.waitForEvent("download"), release(honestly)]);
+  assert(readFileSync(await download.path()).equals(film));
+
+  r.page.on("download", () => assert.fail("it was downloaded"));
+  (await leaveADownload())(changing(/chunks/, flipByte));
+  await r.sees("Relief.mp4 was not downloaded.", "do not have the hash");
+  await leaveADownload();
+  await r.page.getByRole("button", { name: "Cancel" }).click();
+  assert.equal(await r.page.locator(".downloads > *").count(), 0);
+});
+
+const never = () => new Promise<Reply>(() => {});
+
+test("a gateway that hangs is given up on", async (t) => {
+  const r = await reader(t);
+  await r.page.clock.install();
+  r.gateway.conduct = (path, honest) => (path.startsWith("/v1/") ? never() : honest(path));
+  await r.go(toAda);
+  await r.page.clock.runFor(6000);
+  await r.sees("slow to answer");
+  await r.page.clock.runFor(30_000);
+  await r.sees("The gateway does not answer");
+  r.gateway.conduct = honestly;
+  await r.page.getByRole("button", { name: "Try again" }).click();
+  await r.sees("My dear Ada");
+});
+
+test("a cited link tells a new reader whether there is a newer revision", async (t) => {
+  const r = await reader(t);
+  await r.go(`${toAda}?revision=${library.first}`);
+  await r.sees("A first draft.", `There is a newer one, ${library.second}`);
+  await r.go(`${toAda}?revision=${library.second}`);
+  await r.sees("it is still the newest");
+  r.gateway.conduct = (path, honest) => (path.endsWith("?proof") ? Promise.reject() : honest(path));
+  await r.go(`${toAda}?revision=${library.second}`);
+  await r.sees("My dear Ada", "could not find out whether there is a newer one");
+});
+
+test("a file's page offers its link before the preview, and a receipt that covers the file", async (t) => {
+  const r = await reader(t, { permissions: ["clipboard-read", "clipboard-write"], ...screens.phone });
+  await r.go(toAda);
+  await r.sees("My dear Ada");
+  const copy = r.page.getByRole("button", { name: "Copy the link" });
+  assert((await copy.boundingBox())!.y < (await r.page.locator("pre").boundingBox())!.y);
+  await copy.click();
+  await r.sees("Copied.");
+  assert((await r.page.evaluate(() => navigator.clipboard.readText())).startsWith(`${r.address}${toAda}?revision=${library.second}&manifest=`));
+  const [receipt] = await Promise.all([r.page.waitForEvent("download"), r.page.getByRole("button", { name: "Download the folder’s receipt" }).click()]);
+  assert.equal(library.run("verify", await receipt.path(), "papers").revision, library.second);
+});
+
+test("a copy lists its maker's collection, and a receipt of plain files is compared in full", async (t) => {
+  const r = await reader(t);
+  r.keepsACopy();
+  await r.go("");
+  await r.follow("Collection " + library.collection.slice(0, 8));
+  await r.sees("Minutes of the Harbour Trust");
+  library.run("receipt", "texts", "-o", "texts.receipt");
+  await r.go("#/receipt");
+  await r.page.getByLabel("The receipt").setInputFiles(library.at("texts.receipt"));
+  await r.page.getByLabel("A folder on this device").setInputFiles(library.at("texts"));
+  await r.sees("Every file in the receipt is there", "compared 8 files", "would not show a link that has been added");
+});
+
+test("the dashboard says when it is not current, and a selection holds back no new verdict", async (t) => {
+  const r = await reader(t);
+  let verdict = "ok";
+  const judging: Conduct = changing(/^\/$/, (reply) => (reply.body = Buffer.from(`${reply.body}`.replace(/(<main>\s*<div class="verdict[^>]*>).*?<\/div>/s, `$1<h1>The network is ${verdict}</h1></div>`))));
+  const heading = (name: string) => r.page.getByRole("heading", { name });
+  const passes = async (name: string) => {
+    for (let seconds = 0; !(await heading(name).isVisible()); seconds++) {
+      assert(seconds < 60, `the page never says "${name}"`);
+      await r.page.clock.runFor(1000);
+      await r.page.waitForTimeout(100);
+    }
+    assert.equal(await r.page.locator("h1:visible").count(), 1);
+  };
+  r.gateway.conduct = judging;
+  await r.page.clock.install();
+  await r.page.goto(r.gateway.url);
+  await r.page.locator("main footer").selectText();
+  await passes("This page is not current");
+  verdict = "damaged";
+  await passes("The network is damaged");
+  r.gateway.conduct = never;
+  await passes("This page is not current");
+  await r.page.clock.runFor(5000);
+  await r.sees("Its daemon does not answer.");
+  if (process.env.SHOTS) await r.page.screenshot({ path: `${process.env.SHOTS}/not-current.png` });
+  r.gateway.conduct = judging;
+  await passes("The network is damaged");
+});
+
 const screens: Record<string, BrowserContextOptions> = {
   desk: {},
   "desk-dark": { colorScheme: "dark" },
@@ -570,6 +750,7 @@ for (const [screen, options] of Object.entries(screens)) {
     for (const [name, place, text] of [
       ["home", "", "A copy of your own"], ["collection", `#/${library.collection}`, "2,50"], ["folder", papers, "Relief.mp4"], ["names", `${papers}/Letters`, "Émile"],
       ["text", toAda, "My dear Ada"], ["image", `${papers}/Lens.png`, "Every byte checked"], ["film", `${papers}/Relief.mp4`, "Checked as it plays"], ["history", `${papers}?history`, "As received"],
+      ["guess", `${texts}/russian.txt`, "is a guess"], ["cited", `${toAda}?revision=${library.first}`, "There is a newer one"],
     ]) {
       await r.go(place);
       await r.sees(text);
@@ -580,6 +761,8 @@ for (const [screen, options] of Object.entries(screens)) {
     await r.go("#/receipt");
     await r.page.getByLabel("The receipt").setInputFiles(library.at("papers.receipt"));
     await r.sees("The receipt is valid.");
+    await r.page.getByLabel("A folder on this device").setInputFiles(library.at("papers/Letters"));
+    await r.sees("The files do not match.");
     await inspect("receipt");
     r.gateway.conduct = showingFirst;
     await r.go(toAda);

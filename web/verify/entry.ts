@@ -46,6 +46,8 @@ export interface Folder {
   walk(chunks: Chunks): AsyncGenerator<Entry>;
   /** list yields the entries directly in a folder, in the order of their names. The top's path is empty. */
   list(chunks: Chunks, dir: Path): AsyncGenerator<Entry>;
+  /** listDeeper yields all that is in the folders within a folder. It does not hold them to the manifest's counts, so its caller must bound them. */
+  listDeeper(chunks: Chunks, dir: Path): AsyncGenerator<Entry>;
   lookUp(chunks: Chunks, path: Path): Promise<Entry | undefined>;
 }
 

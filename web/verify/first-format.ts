@@ -67,5 +67,13 @@ export function readFirstFormat(r: Reader): Folder {
     }
   }
 
-  return { files, bytes, walk, list, lookUp };
+  async function* within(chunks: Chunks, entries: AsyncIterable<Entry>, depth: number): AsyncGenerator<Entry> {
+    must(depth <= 512, "folders are nested too deeply");
+    for await (const entry of entries) {
+      if (depth > 0) yield entry;
+      if (entry.kind === "dir") yield* within(chunks, readListing(chunks, entry.content!, entry.path), depth + 1);
+    }
+  }
+
+  return { files, bytes, walk, list, lookUp, listDeeper: (chunks, dir) => within(chunks, list(chunks, dir), 0) };
 }

@@ -122,6 +122,11 @@ function readPresentFormat(r: Reader): Folder {
 
     list: (chunks, dir) => scan(chunks, root, ownKeys(dir), ownKeys(dir) + afterAllKeys),
 
+    listDeeper(chunks, dir) {
+      const inside = ownKeys(dir).slice(0, -1);
+      return scan(chunks, root, inside + "\x01", inside + afterAllKeys);
+    },
+
     async lookUp(chunks, path) {
       for await (const entry of scan(chunks, root, keyOf(path), keyOf(path) + "\0")) if (entry.path === path) return entry;
     },

@@ -1,7 +1,7 @@
 // Receipts, as docs/spec/folders.md has them.
 
 import { type Chunks, checked, maxChunkBytes } from "./blob.ts";
-import { type Bytes, Reader, hex, must } from "./codec.ts";
+import { type Bytes, Reader, hex, must, utf8 } from "./codec.ts";
 import type { Entry, Folder } from "./entry.ts";
 import { parseManifest } from "./folder.ts";
 import type { Genesis } from "./genesis.ts";
@@ -34,4 +34,19 @@ export async function verifyReceipt(g: Genesis, file: Bytes, now: bigint): Promi
   for await (const entry of folder.walk(next)) entries.push(entry);
   r.end();
   return { proven, folder, entries, chunks: async (blob) => taken.get(hex(blob.hash))! };
+}
+
+/** makeReceipt returns the parts of a receipt for a manifest and its proof. It takes the pages and lists from chunks that check them. */
+export async function makeReceipt(proof: Bytes, manifest: Bytes, chunks: Chunks): Promise<Bytes[]> {
+  const parts: Bytes[] = [utf8("LPR\x01")];
+  const add = (string: Bytes) => {
+    const length = [];
+    for (let left = string.length; left > 0 || !length.length; left >>= 7) length.push((left & 127) | (left > 127 ? 128 : 0));
+    parts.push(Uint8Array.from(length), string);
+    return string;
+  };
+  add(proof);
+  add(manifest);
+  for await (const _ of parseManifest(manifest).walk(async (blob) => add(await chunks(blob))));
+  return parts;
 }

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/app/room"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -49,8 +51,30 @@ func (cmd *readingRoomCommand) Run(g *globals) error {
 	if err != nil {
 		return err
 	}
-	if err := writeFiles(fileOf(cmd.Output, room.Standalone(genesis, cmd.shelf(g.Collection), cmd.Gateway))); err != nil {
+	usual, err := usualCollection(g, genesis)
+	if err != nil {
+		return err
+	}
+	if err := writeFiles(fileOf(cmd.Output, room.Standalone(genesis, cmd.shelf(usual), cmd.Gateway))); err != nil {
 		return err
 	}
 	return g.print(map[string]any{"page": cmd.Output, "network": genesis.Network}, "wrote %s, which trusts only the network %v; open it in a browser", cmd.Output, genesis.Network)
+}
+
+// usualCollection returns the collection that other commands would read. It makes no key, so it is nil for a home that has none.
+func usualCollection(g *globals, genesis *proof.Genesis) (*proof.Key, error) {
+	if g.Collection != nil {
+		return g.Collection, nil
+	}
+	dir, err := g.homeDir(genesis)
+	if err != nil {
+		return nil, nil // with --genesis, the page needs no home
+	} else if _, err := os.Stat(home.IdentityPath(dir)); err != nil {
+		return nil, nil
+	}
+	secret, err := home.Identity(dir)
+	if err != nil {
+		return nil, err
+	}
+	return new(secret.Key()), nil
 }
