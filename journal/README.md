@@ -9,6 +9,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | about | entries |
 |---|---|
 | proofs | [their format](proof-format.md), [signatures](signatures.md), [believing signers who have left](anchoring.md), [outlasting the stewards](bridges.md), [the size of a cohort](cohort-size.md) |
+| reads and writes | [floors](floors.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [patterns to exclude](exclude.md), [the gateway](gateway.md), [the reading room](reading-room.md) |
 | reads and writes | [floors](floors.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
@@ -16,7 +17,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
 | load | [at a server](load.md), [at a caller](calling-load.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md) |
-| operators | [one verdict, and true causes](verdict.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
+| operators | [one verdict, and true causes](verdict.md), [showing that a copy exists](holding.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
 | checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [reviews](review.md) |
 
 ## Things that we built and deleted

@@ -25,6 +25,8 @@ type Status struct {
 	// SilentIDs names the peers that did not answer this survey and, unless there are hundreds, those that the stewards have given up on.
 	SilentIDs []proof.Key `json:"silent_peer_ids"`
 	Stewardship
+	Levels
+	Releases []Release `json:"releases"` // that the stewards and peers who answered say that they run
 
 	Cohorts      int `json:"cohorts"`
 	InHandover   int `json:"cohorts_in_handover"`
@@ -49,6 +51,12 @@ type Status struct {
 	Deferred uint64 `json:"repair_deferred"`
 	// Seconds estimates when the others will be in place. It is nil until most of them are under way.
 	Seconds *float64 `json:"repair_seconds"`
+
+	// ScrubSeconds is the age of the oldest of the seated peers' last completed scrubs, counted from its beginning. Those peers have
+	// read and hashed all that they hold since then. It is their own word, and nil if none has completed one.
+	ScrubSeconds *uint32 `json:"oldest_scrub_seconds"`
+	// Unscrubbed counts the seated peers that have answered, and have yet to complete their first scrub.
+	Unscrubbed int `json:"peers_unscrubbed"`
 
 	Coverage
 	CutShort bool           `json:"cut_short"` // the time ran out before every peer had had its chance to answer
@@ -77,6 +85,7 @@ type PeerStatus struct {
 	ID                        proof.Key
 	Seats                     int
 	Revisions, Bytes, Backlog uint64
+	Runs                      wire.Program
 }
 
 // CohortStatus is what the members of one cohort say of it.
@@ -138,10 +147,11 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	g, status, c := s.Verifier.Genesis(), new(Status), s.newCensus(link, r)
 	for _, peer := range c.inOrder() {
 		c.askStatus(peer, func(reply *wire.Status) *wire.Status {
-			status.ByPeer = append(status.ByPeer, PeerStatus{peer.ID, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies})
+			status.ByPeer = append(status.ByPeer, PeerStatus{peer.ID, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies, reply.Runs})
 			if !peer.seated {
 				return new(wire.Status)
 			}
+			status.tallyScrub(reply.ScrubSeconds)
 			return part.narrow(reply)
 		})
 	}
@@ -181,15 +191,24 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 		}
 	} else {
 		status.readLedger(l)
+		status.Levels = l.levels(g)
 		if status.Unlisted = r.unlisted; len(part) == 0 {
 			status.Unlisted = max(status.Cohorts-len(r.seats), count(status.Cohorts > 0 && !r.seats.coversAll()))
 		}
 	}
 	// Among t members who answer, more than f have each saved revision.
 	status.Partial = status.Unlisted > 0 || slices.ContainsFunc(status.ByCohort, func(c CohortStatus) bool { return c.Answered < g.Threshold })
-	status.SilentIDs, status.Unsaved = c.silentPeers(), s.Unsaved
+	status.SilentIDs, status.Unsaved, status.Releases = c.silentPeers(), s.Unsaved, releases(l, status.ByPeer)
 	status.Verdict = Judge(g, status)
 	return status, nil
+}
+
+func (s *Status) tallyScrub(seconds uint32) {
+	if seconds == 0 {
+		s.Unscrubbed++
+	} else if s.ScrubSeconds == nil || seconds > *s.ScrubSeconds {
+		s.ScrubSeconds = &seconds
+	}
 }
 
 func (s *Status) readLedger(l *ledger) {
