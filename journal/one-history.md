@@ -1,9 +1,10 @@
 # Never signing an epoch twice
 
-**What ships.** Only a key marked as unused can found a ledger, and the first block removes the mark. Every heartbeat carries the highest signed epoch that its peer has seen, and a steward whose ledger is short of it does not vote.
+**What ships.** A steward that has just started waits for the answers of all the others, unless over a third of the council is voting. One that has forgotten its votes also needs a quorum of them. Only `--without ID` excuses one.
+Only a key marked as unused can found a ledger, and the first block removes the mark. Every heartbeat carries the highest signed epoch that its peer has seen, and a steward whose ledger is short of it does not vote.
 Every verifier notices two epochs of one number. That pair is kept on disk, passed on, listed by `findings`, and makes `status` say `damaged`.
 
-The figures here are from `b1b6fac` or an earlier commit.
+The figures under "Measured" are from `b1b6fac` or an earlier commit.
 
 ## The problem
 
@@ -34,10 +35,29 @@ Refusing costs a healthy network nothing: if an epoch exists that a steward has 
 A quorum of *retired* stewards could. A steward that has just started hears witnesses before it has learned who has retired, and so took an invented epoch with a huge number, saved it, and would never have voted again.
 A verifier now judges what it has witnessed again whenever it learns of a change of stewards, which a steward does before it votes.
 
-An epoch vouches only for the blocks up to its own. A steward that it has found out must also be [shown where the ledger ends](bugs/stewards-100.md).
+An epoch vouches only for the blocks up to its own. A steward that it has found out must also be [shown where the ledger ends](bugs/stewards-100.md), so it begins its wait again.
 
 A peer saves its highest epoch, so that it survives a power cut. When no more than a third of the stewards are already voting, each first listens for every live peer, for two heartbeats at most.
 That is what a start of the whole council costs if a peer is down: 10 s with public timing (calculated). The epoch adds about 330 bytes to a heartbeat (calculated), and a steward that already has it checks no signature.
+
+## Whose answers a steward waits for
+
+Epochs show only some blocks. On the real programs, three stewards were backed up, an invitation was cancelled, and the three were started from the backups while the fourth was off. No epoch had come between, so they went on, the invitation admitted a collection, and nothing was reported.
+By then the start had three separate waits, each with its own way out: one for a steward without a record of its votes, which [the peers could end](bugs/stewards-29.md); one for a steward [behind an epoch](bugs/stewards-100.md), with a note on disk; and a leave to vote without a lock when all started together.
+All three ran beside consensus and refused its signatures. Now there is one wait, before consensus starts, and `mustWait` is its whole rule.
+
+| option | verdict |
+|---|---|
+| Issue an epoch for every block, so that the peers witness all | It still fails while the peers are off or have not heard, and costs a round of signatures for each block. |
+| A quorum of the others at every start | It is the only rule that also guards an unnoticed backup against a liar. But in a council of four, one dead steward and any restart would stop writes. |
+| Let a timeout, or most of the peers, end the wait | A partition outlasts any timeout, and peers know only of epochs. That was [stewards-24](bugs/stewards-24.md). |
+| Let a quorum found a ledger without the rest | Operators back up a folder as soon as it has its key, with the mark in it. Three such backups would found a second ledger. |
+| **All the others, unless an honest one must be voting; and a quorum of them for the forgetful** | Chosen. An ordinary restart costs nothing more. A start of most stewards with one dead costs an operator's `--without`. |
+
+`--without` proves nothing, which is why it had been turned down before. But it puts the choice between waiting and losing blocks with somebody who can telephone the missing steward's operator, and `status` shows that it was made.
+
+A quorum of the others includes an honest steward from any quorum that the forgetful one was in, so it is shown at least the block before the last that it helped to decide. That steward need not hold its votes on the next block, so it now sits that one out in any case.
+Our first plan stopped there, and three backups with one whole steward would then have sat out for ever. So when more have forgotten a stuck block than the council can bear, they vote on it again once all have answered. No rule could guard against a liar then, and before, starting them together did the same by hand.
 
 ## Two epochs of one number
 
@@ -52,7 +72,7 @@ On four machines under load, in one run, the power was cut and all four stewards
 We expected one steward with its folder to bring the other three back. It does only while it has the blocks that they need. In that run it had pruned them, and a checkpoint is taken only on the word of more stewards than can lie, so the three went on waiting.
 [An operator must then copy its files](../docs/operating.md#running-a-steward), which amounts to deciding to trust it.
 
-If all stewards come back from backups while every peer that knows better is down, they cannot tell. Without peers the ledger seats nobody, but a registration would reuse a number. The same holds in the first heartbeat after a start from a backup that still has the mark.
+If all stewards come back from backups while every peer that knows better is down, they cannot tell. Without peers the ledger seats nobody, but a registration would reuse a number. The same holds in the first heartbeat after they all start from backups that still have the mark, and, whatever the peers do, for backups that are newer than the last epoch.
 The stewards stop when such a peer returns, if it has a higher epoch, and the clash is reported by whoever then sees both.
 
 Stewards who have no current ledger never go on. The way back is then [a new network](recovery.md#losing-the-stewards), whose epochs cannot clash with the old ones because its id is in each.

@@ -115,12 +115,16 @@ func TestStewardsAreNotOnThePath(t *testing.T) {
 	l.isNewest(memo)
 	n.whole(busy[0])
 
-	// The ledger now needs the vote of the steward that has lost everything.
+	// The ledger now needs the vote of the steward that has lost everything. Of four, that takes its operator's word that the other is off.
 	n.start(stewards[0])
+	n.awaitVerdict(degraded, "--without "+stewards[1].ID)
+	n.kill(stewards[0])
+	n.startWith(stewards[:1], "--without", stewards[1].ID)
 	peers := n.withRole("peer")
 	n.kill(peers...)
 	n.start(peers...)
 	l.works("with one steward dead and one wiped")
+	n.awaitVerdict(degraded, "were started with --without "+stewards[1].ID)
 	l.finish(0)
 }
 

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -332,8 +334,8 @@ func TestOneStewardCannotFillAnothersShareOfTheBlocks(t *testing.T) {
 	}
 }
 
-// The steward that is away could have decided blocks with the restored one, and only the peers can say that it has not.
-func TestARestoredStewardVotesWithoutAnotherOnlyOnceThePeersHaveSpoken(t *testing.T) {
+// The steward that is away could have decided blocks with the restored one, and the peers need not know of those.
+func TestARestoredStewardVotesWithoutAnotherOnlyOnItsOperatorsWord(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
 	n := newNetwork(t)
@@ -342,25 +344,33 @@ func TestARestoredStewardVotesWithoutAnotherOnlyOnceThePeersHaveSpoken(t *testin
 	p := n.join(other, 4)[0]
 	restored.stop()
 	n.wipe(restored)
-	n.advance(p, other, 2)
+	epoch := n.advance(p, other, 2)
 	away.stop()
 
-	var hears atomic.Bool
-	restored.config.WrapHandler = func(h rpc.Handler) rpc.Handler {
-		return rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
-			if rpc.Is[*wire.Heartbeat](request) && from != p.id() && !hears.Load() {
-				return wire.Fail(wire.ErrBusy)
-			}
-			return h.Handle(from, request)
-		})
-	}
+	log := restored.transcribe()
 	n.launch(restored)
-	for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+	n.eventually("say what to do", func() error { return log.has("--without " + away.ID.String()) })
+	for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(100 * time.Millisecond) {
 		if _, err := call[*wire.Ledger](n.client, restored, new(wire.AskLedger)); err == nil {
-			t.Fatal("it has voted on the word of two stewards and one peer of four")
+			t.Fatal("it has voted on the word of two stewards and the peers")
 		}
 	}
-	hears.Store(true)
+	if w := insist[*wire.Waiting](n, n.client, restored, new(wire.AskWaiting)); w.Wait != wire.WaitForgetful || !slices.Equal(w.Missing, []proof.Key{away.ID}) {
+		t.Errorf("it says %+v", w)
+	}
+	restored.stop()
+
+	for _, id := range []proof.Key{restored.ID, p.id()} {
+		restored.config.Without = []proof.Key{id}
+		if err := steward.Run(t.Context(), restored.config); !errors.Is(err, steward.ErrWithout) {
+			t.Errorf("told to do without itself or a peer: %v", err)
+		}
+	}
+	restored.config.Without = []proof.Key{away.ID}
+	n.launch(restored)
+	if l := insist[*wire.Ledger](n, n.client, restored, new(wire.AskLedger)); l.Status.Epoch < epoch || !slices.Equal(l.Without, []proof.Key{away.ID}) {
+		t.Errorf("it has gone from epoch %d to %d, without %v", epoch, l.Status.Epoch, l.Without)
+	}
 	n.advance(p, restored, 1)
 }
 
@@ -404,33 +414,6 @@ func TestTheStewardsClocksLeapOnlyIfThePeersDo(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-// "If that many peers and the other steward are all gone for good, start it once with --found."
-func TestFoundEndsTheWaitForPeersThatAreGone(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	n := newNetwork(t)
-	n.start(n.stewards...)
-	other, away, restored := n.stewards[0], n.stewards[2], n.stewards[3]
-	peers := n.join(other, 4)
-	restored.stop()
-	n.wipe(restored)
-	n.advance(peers[0], other, 2)
-	epoch := n.status(other).Epoch
-	away.stop()
-	for _, p := range peers {
-		p.silence()
-	}
-	n.launch(restored)
-	time.Sleep(3 * time.Second)
-	restored.stop()
-
-	n.must(home.MarkUnused(restored.config.Dir))
-	n.start(restored)
-	if now := n.status(restored).Epoch; now < epoch || home.Unused(restored.config.Dir) {
-		t.Errorf("it has gone from epoch %d to %d, or could found another ledger", epoch, now)
-	}
 }
 
 // Consensus starts again from its checkpoint while the steward, which has just been brought up to date, looks at its clock.

@@ -114,7 +114,7 @@ func (s *steward) submit(m *wire.Submit) error {
 
 func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
 	reply := s.peerServer.Ledger(m)
-	reply.Stalled = s.stalled()
+	reply.Stalled, reply.Without = s.stalled(), s.engine.WentWithout()
 	return reply
 }
 

@@ -11,9 +11,11 @@ package steward
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,8 +42,9 @@ const maxConnections = 1 << 16
 type Config struct {
 	Dir              string
 	Genesis          *proof.Genesis
-	Listen, Announce []string // multiaddrs
-	ConsensusListen  string   // host:port; by default the one in the genesis
+	Listen, Announce []string    // multiaddrs
+	ConsensusListen  string      // host:port; by default the one in the genesis
+	Without          []proof.Key // see comet.Config
 	Log              *slog.Logger
 	Metrics          prometheus.Registerer
 
@@ -195,6 +198,9 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		}
 		s.ConsensusListen = s.verifier.Council()[seat].Consensus
 	}
+	if err := s.checkWithout(); err != nil {
+		return nil, err
+	}
 	var err error
 	if s.endorser, err = openEndorser(filepath.Join(c.Dir, "epochs"), identity, s.verifier, c.Log); err != nil {
 		return nil, err
@@ -207,7 +213,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	}
 	consensus := comet.Config{
 		Dir: filepath.Join(c.Dir, "consensus"), Identity: identity, Listen: s.ConsensusListen,
-		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, Vouched: s.vouched, CheckpointBytes: c.CheckpointBytes,
+		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, Without: c.Without, CheckpointBytes: c.CheckpointBytes,
 	}
 	if home.Unused(c.Dir) {
 		consensus.Found = func() error { return home.MarkUsed(c.Dir) }
@@ -215,6 +221,23 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	s.engine = comet.New(consensus, machine{s})
 	s.metrics = newMetrics(s)
 	return s, nil
+}
+
+// ErrWithout is wrapped by Run's error if Config.Without names an id that is no other steward's.
+var ErrWithout = errors.New("--without must name another steward")
+
+// checkWithout refuses a mistyped id. It lets one pass that has been voted out since, so that the steward still starts.
+func (s *steward) checkWithout() error {
+	for _, id := range s.Without {
+		served := s.Genesis.Stewards.Seat(id) >= 0 || slices.ContainsFunc(s.verifier.Successions(), func(c proof.Succession) bool { return c.Stewards.Seat(id) >= 0 })
+		if id == s.identity.Key() {
+			return fmt.Errorf("%w, and %v is this one", ErrWithout, id)
+		} else if !served {
+			return fmt.Errorf("%w, and the genesis file has none with the id %v", ErrWithout, id)
+		}
+		s.Log.Warn("this steward will not wait for another, as --without says; that is safe only while the other is off", "steward", id)
+	}
+	return nil
 }
 
 // seat returns this steward's place in the council, or -1.

@@ -41,15 +41,6 @@ func (s *steward) allTestified() bool {
 	})
 }
 
-// vouched reports whether over half of the live peers have shown this steward the epochs that they know of.
-// That is needless once the other stewards have agreed on a new block without it.
-func (s *steward) vouched() bool {
-	return s.replica.caughtUp.Load() || s.mostPeers(func(peer proof.Key) bool {
-		_, heard := s.testified.Get(peer)
-		return heard
-	})
-}
-
 // mostPeers reports whether something is true of more peers than half of the live ones, or none is live.
 func (s *steward) mostPeers(is func(proof.Key) bool) bool {
 	return ledger.Query(s.read, func(l *ledger.State) bool {

@@ -74,8 +74,9 @@ const MaxCheckpoints = 2
 // Progress is what a steward with an old or empty disk needs to know.
 type Progress struct {
 	Link        LinkKey
-	Voting      bool // the sender has joined consensus
-	SitsOut     bool // it has forgotten its own votes on the block now being decided
+	Voting      bool  // the sender has joined consensus
+	SitsOut     bool  // it has forgotten its own votes on the block now being decided
+	Forgot      int64 // the last block on which it may have forgotten its votes, even if it has gone on in that since
 	Witnessed   Witnessed
 	Successions []proof.Succession
 	Checkpoints []Checkpoint
@@ -88,6 +89,7 @@ func (m *Progress) Code(c *codec.Coder) {
 	m.Link.Code(c)
 	c.Bool(&m.Voting)
 	c.Bool(&m.SitsOut)
+	codec.Uint(c, &m.Forgot)
 	m.Witnessed.Code(c)
 	codec.List(c, &m.Successions, MaxSuccessions)
 	codec.List(c, &m.Checkpoints, MaxCheckpoints)

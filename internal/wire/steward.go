@@ -333,6 +333,8 @@ type Ledger struct {
 	Stalled time.Duration
 	// Unheard counts the peers that the ledger takes for live, and that this steward does not hear.
 	Unheard int
+	// Without is the stewards whose answers this one has done without since its start, on its operator's word.
+	Without Stewards
 	// Equivocation is two epochs of one number, if this steward has seen any.
 	Equivocation Witnessed
 }
@@ -345,6 +347,7 @@ func (m *Ledger) Code(c *codec.Coder) {
 	c.Bool(&m.More)
 	codec.Uint(c, &m.Stalled)
 	codec.Uint(c, &m.Unheard)
+	m.Without.Code(c)
 }
 
 // ListPeers asks for the peers whose ids are above After, in order. The reply is Peers.

@@ -1,6 +1,6 @@
 # stewards-100: Stewards that came back from backups voted again on the blocks after the last epoch
 
-Status: fixed.
+Status: fixed. The fix below has since given way to [one rule for every start](../one-history.md#whose-answers-a-steward-waits-for), which needs no note on disk.
 
 **Found by.** A tester of the promises, on the real programs.
 

@@ -1,6 +1,6 @@
 # stewards-23: The ledger waits when a steward is restored in the middle of a block while another is away
 
-Status: open. One fix was tried, and let a liar fork the ledger.
+Status: settled by a council of seven. Four still wait, and must.
 
 **Found by.** The review from outside of `b1b6fac`, among its unnumbered notes.
 
@@ -8,10 +8,9 @@ Status: open. One fix was tried, and let a liar fork the ledger.
 
 **Cause.** The restored steward cannot tell a dead steward from one that is cut off, and has decided that block with its forgotten vote and a liar's.
 
-**Fix.** None. To vote again on the word of the two that answer is [stewards-22](stewards-22.md). They send the same messages in both cases, so no rule can go on in one and wait in the other. An independent review agrees: even to vote only for the block that the two have locked is unsafe, since the absent one may have decided another in a later round that the honest one never saw. A second review agrees too.
+**Fix.** Seven stewards are recommended. The five that are left decide the block, and the restored one votes from the next.
+For four there can be none, but for an operator's `--without`. To vote again on the word of the two that answer is [stewards-22](stewards-22.md). They send the same messages in both cases, so no rule can go on in one and wait in the other. An independent review agrees: even to vote only for the block that the two have locked is unsafe, since the absent one may have decided another in a later round that the honest one never saw. A second review agrees too.
 
-**Cost.** None.
+**Cost.** Three more stewards.
 
-**Test.** `TestTheLedgerGoesOnWhenAStewardIsRestoredWhileAnotherIsDead` in `internal/steward/comet`, marked as expected to fail. `TestTheLedgerGoesOnWhenADeadStewardReturnsToARestoredOne` shows the way out.
-
-**Meanwhile.** Writes stop, and nothing is lost, if a steward loses its folder in the middle of a block while another is down; bring that one back, or if you trust all the stewards, stop them and start them together.
+**Test.** `TestTheLedgerGoesOnWhenAStewardIsRestoredWhileAnotherIsDead` in `internal/steward/comet` has seven. `TestTheLedgerGoesOnWhenADeadStewardReturnsToARestoredOne` and `TestWithoutEndsARestoredStewardsWaitForADeadOne` show the ways out for four.

@@ -1,6 +1,6 @@
 # stewards-24: A restored steward and a liar can decide a block again, if neither an honest steward nor most peers can show it
 
-Status: open. It has been narrowed by [stewards-29](stewards-29.md), and no fix of the rest is possible.
+Status: fixed.
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
@@ -8,19 +8,9 @@ Status: open. It has been narrowed by [stewards-29](stewards-29.md), and no fix 
 
 **Cause.** Nothing that the restored steward can reach shows what it has forgotten. With the liar, that is two bad stewards of four.
 
-**Fix.** None. The restored steward hears the same from everyone whether the absent one is dead and nothing was decided, or is cut off and has decided. So any rule that goes on in the first case forks in the second. These were weighed or tried:
+**Fix.** Only a quorum of the other stewards ends the wait of one that has forgotten its votes, and it then sits out the block after the last that it was shown. The peers' word no longer counts, and nor does starting all the stewards together. [The rule](../one-history.md#whose-answers-a-steward-waits-for) has the options that lost.
 
-- A wait for a quorum of the other stewards was built, and passes the test. Alone, it lets one dead steward and one lost disk, with no liar at all, stop writes for good, since the dead one could never be voted out. So it is kept, but the peers can end it. That is stewards-29.
-- An operator's word that the absent steward is really off was to end that wait instead. It proves nothing: a steward that decided the block and then died is really off too, and the liar holds the signed epoch either way. It would give the same fork, after an outage.
-- Time proves nothing either, since a partition can outlast any wait, and so can a liar's silence.
-- A steward that comes back from a backup cannot tell that from a restart. Only a wait at every restart would guard it, and then one dead steward and one restart would stop the ledger for good.
+**Cost.** In a council of four, one dead steward and one lost disk stop writes until the dead one returns or an operator gives `--without`, which is that operator's word that it decided nothing more. Seven go on.
+A backup that nobody who answers can contradict still passes for a crash, and counts as a bad steward.
 
-An independent review agrees: a rule can only choose between this bug and a ledger that stops for good when a steward is dead and another loses its disk.
-
-If the first block's epoch ever comes to light, it is reported as an `equivocation`.
-
-**Cost.** None.
-
-**Test.** `TestARestoredStewardAndALiarDoNotDecideAgainWhatTheThirdNeverSaw` in `internal/steward/comet`, marked as expected to fail.
-
-**Meanwhile.** It takes a lying steward, another that has lost its folder, the other two cut off in turn, and an epoch that most peers never saw; restore a steward from its key alone while all the others are running, and watch `findings` for an `equivocation`.
+**Test.** `TestARestoredStewardAndALiarDoNotDecideAgainWhatTheThirdNeverSaw` and `TestAForgetfulStewardSitsOutTheBlockAfterTheLastThatItIsShown` in `internal/steward/comet`, and `TestARestoredStewardVotesWithoutAnotherOnlyOnItsOperatorsWord` in `internal/steward`.

@@ -1,6 +1,6 @@
 # stewards-29: A restored steward and a liar could fork the ledger out of the peers' hearing
 
-Status: fixed. What remains is [stewards-24](stewards-24.md).
+Status: fixed. The fix below, and its tests, have since given way to that of [stewards-24](stewards-24.md).
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 

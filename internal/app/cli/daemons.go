@@ -112,8 +112,12 @@ type stewardCommand struct {
 	Consensus string `default:"0.0.0.0:4641" placeholder:"HOST:PORT" help:"Where to listen for other stewards (default: 0.0.0.0:4641)."`
 	// Found lets a key that was made elsewhere found a ledger. The gain was not measured. It is off because stewards that had lost
 	// their folders would begin a second history with it, and sign old epoch numbers again. Give it at such a key's very first
-	// start, and never leave it in a service file; docs/operating.md has the one other case. See journal/one-history.md.
+	// start, and never leave it in a service file. See journal/one-history.md.
 	Found bool `help:"Declare that this network has never run, if the key was not made in this home. Never use it to restart."`
+	// Without lets the ledger go on after a start at which a steward is missing. It is off because those who have started may all
+	// be backups, and the missing one alone may have the newest blocks. Give it when that one is off for good, and never leave it in
+	// a service file. See journal/one-history.md.
+	Without []proof.Key `placeholder:"ID" help:"Do not wait for this steward, which is off for good. Whatever only it has of the ledger is lost. Repeat for each."`
 }
 
 func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
@@ -123,10 +127,14 @@ func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
 				return err
 			}
 		}
-		return steward.Run(ctx, steward.Config{
+		err := steward.Run(ctx, steward.Config{
 			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce,
-			ConsensusListen: cmd.Consensus, Log: n.log, Metrics: n.metrics,
+			ConsensusListen: cmd.Consensus, Without: cmd.Without, Log: n.log, Metrics: n.metrics,
 		})
+		if errors.Is(err, steward.ErrWithout) {
+			return badInput("%w", err)
+		}
+		return err
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
@@ -108,7 +109,11 @@ func (cmd *genesisCommand) genesis() (*proof.Genesis, error) {
 }
 
 func parseContact(id, addr string) (c proof.Contact, err error) {
-	if err := c.ID.UnmarshalText([]byte(id)); err != nil {
+	if err := c.ID.UnmarshalText([]byte(strings.TrimSpace(id))); err != nil {
+		return c, err
+	}
+	addr = strings.TrimSpace(addr)
+	if err := checkAddress(addr); err != nil {
 		return c, err
 	}
 	c.Addrs, err = transport.Multiaddrs(addr)

@@ -139,6 +139,9 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 		for _, reason := range s.Reasons {
 			state += "\n\t" + reason
 		}
+		for _, id := range s.Without {
+			state += fmt.Sprintf("\nstewards\tstarted with --without %v", id)
+		}
 		return g.print(s, "%s", columns([]string{
 			state,
 			fmt.Sprintf("epoch\t%d", s.Epoch),

@@ -6,9 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
 	"strings"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
@@ -22,26 +27,58 @@ type councilFlag struct {
 }
 
 func (f councilFlag) council() (proof.Council, error) {
-	var council proof.Council
+	var stewards proof.Council
+	given := make(map[string]bool)
 	for _, text := range f.Stewards {
 		fields := strings.Split(text, ",")
 		if len(fields) != 3 {
 			return nil, badInput("--steward %q: want ID,HOST:PORT,HOST:PORT", text)
 		}
 		contact, err := parseContact(fields[0], fields[1])
+		consensus := strings.TrimSpace(fields[2])
 		if err == nil {
-			_, _, err = net.SplitHostPort(fields[2])
+			err = checkAddress(consensus)
 		}
 		if err != nil {
 			return nil, badInput("--steward %q: %w", text, err)
 		}
-		council = append(council, proof.Steward{Contact: contact, Consensus: fields[2]})
+		for _, addr := range []string{strings.TrimSpace(fields[1]), consensus} {
+			if given[addr] {
+				warn("%s is given twice, but each steward needs two addresses of its own", addr)
+			}
+			given[addr] = true
+		}
+		stewards = append(stewards, proof.Steward{Contact: contact, Consensus: consensus})
 	}
-	if council.Faults() == 0 {
-		warn("with fewer than 4 stewards, one that fails or lies is too many")
+	if stewards.Faults() == 0 {
+		warn("with fewer than 4 stewards, one that fails or lies is too many; 7 are recommended")
 	}
-	return council, nil
+	return stewards, nil
 }
+
+// hostName matches the names that a resolver looks up. The last label has a letter, so that a mistyped IPv4 address is none.
+var hostName = regexp.MustCompile(`^([\w-]{1,63}\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
+
+// checkAddress refuses a host and port that nobody could dial. It looks no name up, since that may not exist yet.
+func checkAddress(addr string) error {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return fmt.Errorf("the address %q is not HOST:PORT, such as a.example:4640 or [2001:db8::1]:4640", addr)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return fmt.Errorf("the port in %q is not a number from 1 to 65535", addr)
+	}
+	switch ip, err := netip.ParseAddr(host); {
+	case host == "", err == nil && (ip.IsUnspecified() || ip.IsMulticast() || ip.Zone() != ""):
+		return fmt.Errorf("other machines cannot dial %q; give this one's name or public address", addr)
+	case err != nil && !hostName.MatchString(host):
+		return fmt.Errorf("%+q is neither an IP address nor a host name in ASCII", host)
+	}
+	return nil
+}
+
+// waitingTimeout allows for a handshake and a question to a steward on the other side of the world.
+const waitingTimeout = 2 * time.Second
 
 // withCouncil runs f with a verifier that knows the stewards who serve now.
 // The home's genesis learns of them too, so that it can be passed on.
@@ -59,6 +96,11 @@ func (g *globals) withCouncil(ctx context.Context, f func(rpc.Link, *proof.Verif
 	defer cancel()
 	link, verifier := rpc.NewLink(ctx, node), proof.NewVerifier(genesis, 1)
 	if _, err := steward.Serving(link, verifier); err != nil {
+		stewards := verifier.Council()
+		answers := council.AskWaiting(link, stewards, waitingTimeout)
+		if troubles := council.ExplainAll(stewards, answers); len(troubles) > 0 {
+			return fmt.Errorf("%w: no steward has caught up.\n%s", client.ErrRefused, strings.Join(troubles, "\n"))
+		}
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
 	current := *genesis
@@ -72,12 +114,16 @@ func (g *globals) withCouncil(ctx context.Context, f func(rpc.Link, *proof.Verif
 type stewardsCommand struct{}
 
 func (*stewardsCommand) Run(ctx context.Context, g *globals) error {
-	return g.withCouncil(ctx, func(_ rpc.Link, v *proof.Verifier) error {
+	return g.withCouncil(ctx, func(link rpc.Link, v *proof.Verifier) error {
+		stewards := v.Council()
 		var lines []string
-		for _, s := range v.Council() {
+		for _, s := range stewards {
 			lines = append(lines, fmt.Sprintf("%v\t%s\t%s", s.ID, printable(strings.Join(s.Addrs, " ")), printable(s.Consensus)))
 		}
-		return g.print(v.Council(), "%s", strings.Join(lines, "\n"))
+		for _, trouble := range council.ExplainAll(stewards, council.AskWaiting(link, stewards, waitingTimeout)) {
+			warn("%s", trouble)
+		}
+		return g.print(stewards, "%s", strings.Join(lines, "\n"))
 	})
 }
 

@@ -2,9 +2,11 @@ package survey
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -143,7 +145,10 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 
 	slices.SortFunc(status.ByPeer, func(a, b PeerStatus) int { return a.ID.Compare(b.ID) })
 	status.Coverage = c.coverage(l, func(r *respondent) bool { return r.said != nil })
-	if err := status.check(); err != nil {
+	troubles := l.troubles(link, g, s.Verifier.Council())
+	if err := status.check(); err != nil && len(troubles) > 0 { // as at a founding, before any peer has joined
+		return nil, fmt.Errorf("%w. %s", err, strings.Join(troubles, " "))
+	} else if err != nil {
 		return nil, err
 	}
 	found := s.conclude(c, l)
@@ -158,6 +163,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	part.widen(status)
 
 	status.Stewardship = l.stewardship(g, s.Verifier.Council())
+	status.Troubles = troubles
 	if pair := s.Verifier.Equivocation(); pair != nil {
 		status.SignedTwice = pair[0].Number
 	}

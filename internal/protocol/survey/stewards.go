@@ -2,10 +2,12 @@ package survey
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -49,6 +51,7 @@ func canvass[R wire.Message](link rpc.Link, l *ledger, stewards proof.Council, l
 	read = func(steward proof.Steward, request wire.Message, pages []R, bytes int) {
 		p.ask(steward.Contact, request, pageLimit, func(a rpc.Answer) {
 			page, err := rpc.As[R](a)
+			l.busy = l.busy || errors.Is(err, wire.ErrBusy)
 			if err != nil || len(pages) >= list.maxPages {
 				return
 			}
@@ -89,6 +92,7 @@ type ledger struct {
 	reports        []record.Report // those that an honest steward has shown, oldest first
 	filed          []record.Filed  // likewise, in no order
 	unread         bool            // too few listed those for a liar to be unable to hide one
+	busy           bool            // a steward has said that it is, as one does that has not caught up
 	alive          func()          // see [poller]
 }
 
@@ -135,6 +139,10 @@ type Stewardship struct {
 	CutOff int `json:"stewards_cut_off,omitempty"`
 	// SignedTwice is the number of an epoch that the stewards are proven to have signed twice, or zero.
 	SignedTwice proof.Term `json:"epoch_signed_twice,omitempty"`
+	// Without is the stewards whom others say that they have not waited for, because they were started with --without.
+	Without []proof.Key `json:"stewards_started_without,omitempty"`
+	// Troubles is what stewards who do not vote, or get no block agreed, say of the cause.
+	Troubles []string `json:"-"`
 }
 
 // stewardship may be called on a nil ledger.
@@ -147,7 +155,20 @@ func (l *ledger) stewardship(g *proof.Genesis, council proof.Council) Stewardshi
 	for _, r := range l.replies {
 		s.CutOff += count(Stewardship{Stalled: r.Stalled}.stalled(g) || r.Unheard > r.Status.Peers[record.Live]/2)
 	}
+	for _, steward := range l.council {
+		if slices.ContainsFunc(l.replies, func(r *wire.Ledger) bool { return slices.Contains(r.Without, steward.ID) }) {
+			s.Without = append(s.Without, steward.ID)
+		}
+	}
 	return s
+}
+
+// troubles asks the stewards what keeps them from voting, unless all that answer are well. It may be called on a nil ledger.
+func (l *ledger) troubles(link rpc.Link, g *proof.Genesis, stewards proof.Council) []string {
+	if l != nil && !l.busy && l.stewardship(g, stewards).CutOff == 0 {
+		return nil
+	}
+	return council.ExplainAll(stewards, council.AskWaiting(link, stewards, stragglerGrace))
 }
 
 // stalled allows the ledger as long as a lease, which is the longest pause that writers do not notice.

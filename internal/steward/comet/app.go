@@ -145,6 +145,9 @@ func (a *application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBl
 		a.Found = nil
 	}
 	if a.replayed.Load() {
+		if a.untested.Load() {
+			a.behind() // this block may be the one that hides it
+		}
 		a.data.trimMessages()
 	}
 	if a.logBytes >= cmp.Or(a.CheckpointBytes, a.at.LogBytes) {

@@ -32,7 +32,7 @@ func (e *Engine) fetchWarily(n *node.Node) {
 	fetcher, _ := n.Switch().Reactor("BLOCKSYNC")
 	wary := &waryFetcher{
 		Reactor: fetcher.(*blocksync.Reactor), engine: e, fetching: n.ConsensusReactor().WaitSync,
-		exists: max(e.shown, e.Height()), claims: make(map[p2p.ID]int64), ranges: make(map[p2p.ID]cmtsync.StatusResponse),
+		exists: max(e.shown.Load(), e.Height()), claims: make(map[p2p.ID]int64), ranges: make(map[p2p.ID]cmtsync.StatusResponse),
 	}
 	node.CustomReactors(map[string]p2p.Reactor{"BLOCKSYNC": wary})(n)
 }

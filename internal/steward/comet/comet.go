@@ -13,7 +13,6 @@
 //	shown         the highest commit that another steward has shown it at a start
 //	checkpoints/  the two newest checkpoints
 //	data/         CometBFT's blocks since the older of them, its state and its log
-//	data/stale    a note that an epoch has shown the ledger to be old, and that the steward has signed nothing since
 //	damaged/      a data/ that was found damaged, if any was, and damaged.2/ and so on; they may be removed
 package comet
 
@@ -87,9 +86,10 @@ type Config struct {
 	// durably make sure that it is never set again.
 	Found func() error
 
-	// Vouched reports whether those outside the council have shown that they know of no block beyond
-	// the machine's. It is nil if there is nobody outside. See [Engine.awaitAssurance].
-	Vouched func() bool
+	// Without names stewards that are off for good, and whose answers this one is not to wait for. It lets the ledger go on after
+	// a start at which one is missing. It is empty by default, because whatever only those have of the ledger is lost, and if one
+	// of them is only cut off, the ledger can fork. See journal/one-history.md.
+	Without []proof.Key
 
 	// CheckpointBytes, if not zero, overrides how much log there is between
 	// checkpoints. It must be the same at every steward.
@@ -112,14 +112,16 @@ type Engine struct {
 	abstainsUpTo atomic.Int64 // the last block on which it may have cast votes that it has forgotten
 	stuckAt      int64        // the last block that its abstention has held up; it belongs to Run
 	owed         *types.Vote  // ends the last round of that block in which it had voted; it belongs to Run
-	shown        int64        // the highest block whose commit it was shown before it voted; it belongs to Run
-	unsure       atomic.Bool  // it signs nothing, since it may have helped to decide blocks that nobody has shown it
-	assured      bool         // that doubt has been settled; it belongs to Run
-	standing     atomic.Int32 // what has come to light since a cold start; see stale.go
+	forgot       atomic.Int64 // as abstainsUpTo, but it stays if the steward goes on in that block
+	shown        atomic.Int64 // the highest block whose commit it was shown before it voted
 
-	// together is set if no other steward was voting when this one started. To start all of them together is how their
-	// operators end a wait that nothing else would, so it then votes without a lock that it has lost. It belongs to Run.
-	together bool
+	// These are for the wait at a start; see wait.go.
+	admitted   bool         // it has been through that wait, and has run since; it belongs to Run
+	pollErr    error        // why the last poll lacked answers; it belongs to Run
+	untested   atomic.Bool  // it has neither joined stewards who vote nor agreed with a quorum on a block
+	foundShort atomic.Bool  // meanwhile an epoch has shown that the ledger goes on beyond shortAt, so it signs nothing
+	shortAt    atomic.Int64 // its last block then
+	standing   standing
 
 	mu   sync.RWMutex
 	disk *disk    // nil while the data is closed
@@ -134,6 +136,7 @@ func New(c Config, m Machine) *Engine {
 		nodeIDs: recent.New[proof.Key, p2p.ID](4 * proof.MaxSigners),
 	}
 	e.book.Store(&book{LogBytes: minLogBytes})
+	e.untested.Store(true)
 	return e
 }
 
@@ -145,8 +148,7 @@ var (
 	errLeftBehind = errors.New("left behind") // the next starts from a checkpoint just fetched
 	errSetBack    = errors.New("the wall clock was set back")
 	errNeeded     = errors.New("a block cannot be agreed without this steward") // the next may go on from its last vote
-	errAssured    = errors.New("this steward may be able to vote now")
-	errHalted     = errors.New("consensus halted") // the next checks the disk first
+	errHalted     = errors.New("consensus halted")                              // the next checks the disk first
 	errDamaged    = errors.New("the consensus data is damaged")
 )
 
@@ -166,7 +168,9 @@ func (e *Engine) Run(ctx context.Context) error {
 			e.Log.Error("the disk takes no writes; this steward takes no part until it does", "dir", e.Dir, "err", err)
 			for sleep(ctx, roomPause) && tryRoom(e.Dir) != nil {
 			}
-		case errors.Is(err, errLeftBehind), errors.Is(err, errAssured):
+		case errors.Is(err, errLeftBehind):
+		case errors.Is(err, errShort):
+			e.Log.Warn("this steward's ledger is older than an epoch that others hold; it asks the other stewards again where the ledger ends")
 		case errors.Is(err, errSetBack):
 			e.Log.Warn("restarting consensus, which may be waiting for a time that the wall clock has been set back from")
 		case errors.Is(err, errNeeded):
@@ -199,6 +203,9 @@ func (e *Engine) runOnce(parent context.Context) error {
 	e.attach(d, nil)
 	defer e.attach(nil, nil)
 
+	if e.foundShort.Load() {
+		e.admitted = false
+	}
 	link := rpc.NewLink(ctx, e.Caller)
 	cold, err := e.rejoin(link, d)
 	if err != nil {
@@ -212,7 +219,7 @@ func (e *Engine) runOnce(parent context.Context) error {
 	if cold {
 		e.machine.AwaitWitnesses(ctx)
 	}
-	e.checkStanding()
+	e.behind() // before it can pass for one that votes
 	d.syncing.Store(node.ConsensusReactor().WaitSync())
 	if err := node.Start(); err != nil {
 		return fmt.Errorf("start consensus on %s: %w", e.Listen, err)
@@ -225,11 +232,8 @@ func (e *Engine) runOnce(parent context.Context) error {
 	tasks.Go(func() { e.send(ctx, node) })
 	tasks.Go(func() { node.endStuckRounds(ctx, fail) })
 	tasks.Go(func() { d.limitLog(ctx) })
-	if e.unsure.Load() {
-		tasks.Go(func() { fail(e.awaitAssurance(rpc.NewLink(ctx, e.Caller))) })
-	}
 	tasks.Go(func() {
-		if err := e.awaitLedgersEnd(rpc.NewLink(ctx, e.Caller), node); err != nil {
+		if err := e.watchForEpochs(rpc.NewLink(ctx, e.Caller)); err != nil {
 			fail(err)
 		}
 	})

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 )
 
 // A connFilter keeps anyone from taking every place at the consensus port by connecting and saying nothing.
-// The address at which each steward listens has a token bucket for its calls. All other addresses
+// The addresses at which a steward listens have a token bucket for its calls. All other addresses
 // share one, since a steward's calls may come from another address. The zero value is ready.
 type connFilter struct {
 	mu        sync.Mutex
@@ -28,7 +29,7 @@ type connFilter struct {
 }
 
 type caller struct {
-	listensAt netip.AddrPort
+	listensAt []netip.AddrPort
 	calls     flow.Bucket
 }
 
@@ -38,7 +39,7 @@ func (c *caller) mayCall(now time.Time) bool {
 }
 
 // expect takes note of where a steward listens.
-func (f *connFilter) expect(steward proof.Key, hostport string) {
+func (f *connFilter) expect(steward proof.Key, addrs ...netip.AddrPort) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.stewards == nil {
@@ -47,7 +48,7 @@ func (f *connFilter) expect(steward proof.Key, hostport string) {
 	if f.stewards[steward] == nil {
 		f.stewards[steward] = new(caller)
 	}
-	f.stewards[steward].listensAt, _ = netip.ParseAddrPort(hostport)
+	f.stewards[steward].listensAt = addrs
 }
 
 // admits reports whether to shake hands with whoever is at hostport.
@@ -57,7 +58,8 @@ func (f *connFilter) admits(now time.Time, hostport string) bool {
 	defer f.mu.Unlock()
 	other, _ := netip.ParseAddrPort(hostport)
 	for _, s := range f.stewards {
-		if s.listensAt == other || s.listensAt.Addr() == other.Addr() && s.mayCall(now) {
+		sameHost := slices.ContainsFunc(s.listensAt, func(at netip.AddrPort) bool { return at.Addr() == other.Addr() })
+		if slices.Contains(s.listensAt, other) || sameHost && s.mayCall(now) {
 			return true
 		}
 	}

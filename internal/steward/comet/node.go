@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -153,37 +152,6 @@ func chainID(g *proof.Genesis) string { return g.Network.String()[:types.MaxChai
 // colleagues returns the other stewards of the newest council that we know.
 func (c *Config) colleagues() proof.Council {
 	return slices.DeleteFunc(slices.Clone(c.Verifier.Council()), func(s proof.Steward) bool { return s.ID == c.Identity.Key() })
-}
-
-// keepConnected dials the other stewards until ctx is done. CometBFT's own
-// dialer waits up to 3 s at first, and later backs off for hours.
-func (n *running) keepConnected(ctx context.Context) {
-	interval := n.engine.proposeTimeout()
-	for {
-		for _, s := range n.engine.colleagues() {
-			if id := n.engine.nodeID(s.ID); id != "" && !n.Switch().Peers().Has(id) {
-				go n.dial(ctx, s)
-			}
-		}
-		if !sleep(ctx, interval+rand.N(interval)) {
-			return
-		}
-	}
-}
-
-func (n *running) dial(ctx context.Context, s proof.Steward) {
-	// Two that dial each other at once may each keep the connection that the other drops.
-	if s.ID.Compare(n.engine.Identity.Key()) < 0 && !sleep(ctx, n.engine.proposeTimeout()/4) {
-		return
-	}
-	addr, err := p2p.NewNetAddressString(p2p.IDAddressString(n.engine.nodeID(s.ID), s.Consensus))
-	if err == nil {
-		n.engine.connFilter.expect(s.ID, addr.DialString())
-		err = n.Switch().DialPeerWithAddress(addr)
-	}
-	if err != nil {
-		n.engine.Log.Debug("dial a steward", "steward", s.ID.Short(), "err", err)
-	}
 }
 
 // hangUp drops the connection to a steward, if there is one.

@@ -14,6 +14,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -21,14 +22,13 @@ import (
 
 const pieceTimeout = 20 * time.Second
 
-// patientTries is how often a steward polls for answers that it could start without, but not vote.
-const patientTries = 5
-
-// Handle answers another steward's request. It returns nil for one that is not about consensus.
+// Handle answers a request. It returns nil for one that is not about consensus.
 func (e *Engine) Handle(from proof.Key, request wire.Message) wire.Message {
 	switch m := request.(type) {
 	case *wire.AskProgress:
 		return e.progress(from, m)
+	case *wire.AskWaiting:
+		return e.Waiting()
 	case *wire.FetchCheckpoint:
 		if e.Verifier.Council().Seat(from) < 0 {
 			return wire.Fail(fmt.Errorf("%w: only stewards fetch checkpoints", wire.ErrForbidden))
@@ -52,8 +52,8 @@ func (e *Engine) progress(from proof.Key, m *wire.AskProgress) wire.Message {
 	if e.disk == nil {
 		return wire.Fail(fmt.Errorf("%w: starting", wire.ErrBusy))
 	}
-	out := e.sitsOut() || e.doubts()
-	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil && !out, SitsOut: out, Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
+	out := e.sitsOut() || e.foundShort.Load()
+	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil && !out, SitsOut: out, Forgot: e.forgot.Load(), Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
 	kept := e.checkpoints.list()
 	reply.Checkpoints = kept[:min(len(kept), wire.MaxCheckpoints)]
 	if !m.Starting {
@@ -109,6 +109,12 @@ type report struct {
 // poll asks the other stewards how far they are. Once enough have answered to
 // make a quorum with us, it waits only a little for the rest.
 func (e *Engine) poll(l rpc.Link, starting bool) (reports []report, enough bool) {
+	return e.pollWithin(l, starting, false)
+}
+
+// pollWithin is poll, but if it is patient it gives the rest as long as the first.
+func (e *Engine) pollWithin(l rpc.Link, starting, patient bool) (reports []report, enough bool) {
+	e.pollErr = nil
 	request, need := &wire.AskProgress{Link: e.linkKey(), Starting: starting}, e.Verifier.Council().Quorum()-1
 	timeout := 4 * e.proposeTimeout()
 	others := e.colleagues()
@@ -124,11 +130,13 @@ func (e *Engine) poll(l rpc.Link, starting bool) (reports []report, enough bool)
 			continue
 		}
 		left--
-		if p, err := rpc.As[*wire.Progress](a); err == nil && e.Verifier.Follow(p.Successions) == nil {
+		if p, err := rpc.As[*wire.Progress](a); err != nil {
+			e.pollErr = errors.Join(e.pollErr, fmt.Errorf("%s: %w", a.From.ID.Short(), err))
+		} else if e.Verifier.Follow(p.Successions) == nil {
 			e.learnLink(a.From.ID, p.Link)
 			_ = e.Verifier.Witness(p.Witnessed...) // they prove themselves, or are ignored
 			reports = append(reports, report{a.From, p})
-			if len(reports) == need {
+			if len(reports) == need && !patient {
 				until = l.Now().Add(e.proposeTimeout())
 			}
 		}
@@ -144,61 +152,16 @@ func (e *Engine) poll(l rpc.Link, starting bool) (reports []report, enough bool)
 // It reports a cold start, in which no honest steward need have been running.
 func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
 	height := max(d.blocks().Height(), e.Height())
-	reports, err := e.awaitColleagues(l, height)
+	last := &d.signer.LastSignState
+	h, err := e.awaitColleagues(l, last, height)
 	if err != nil {
 		return false, err
 	}
-	if !e.doubts() {
-		e.together = countVoting(reports) == 0 && e.abstainsUpTo.Load() == 0 && !(d.lostLock && d.blocks().Height() == 0)
+	e.restrain(last, d.lostLock, h.forgetful, h.reports)
+	if cold = e.isCold(h.reports); !cold {
+		e.untested.Store(false)
 	}
-	forgetful := e.Found == nil && e.Vouched != nil && !e.assured && (d.signer.LastSignState.Height == 0 || d.lostLock)
-	// Two stewards that start consensus again for one stuck block would each find the other closed.
-	few := func() bool {
-		return e.stuckAt > height && len(reports) < len(e.colleagues()) || forgetful && !e.heardQuorum(reports)
-	}
-	waited := e.doubts() || few()
-	cold = countVoting(reports) <= e.Verifier.Council().Faults()
-	for tries := 1; tries < patientTries && few(); tries++ {
-		if err = rpc.Sleep(l, e.proposeTimeout()/4); err == nil {
-			reports, err = e.awaitColleagues(l, height)
-		}
-		if err != nil {
-			return false, err
-		}
-	}
-	e.assured = !forgetful || e.heardQuorum(reports)
-	e.unsure.Store(!e.assured)
-	if e.together && waited { // those that have joined consensus meanwhile would show it its votes
-		for _, r := range reports {
-			r.Vote = nil
-		}
-	}
-	e.restrain(&d.signer.LastSignState, d.lostLock && !e.together, reports)
-	if !cold || e.standing.Load() == informed {
-		e.standing.Store(current)
-	}
-	return cold, e.fetchCheckpoint(l, reports, height)
-}
-
-// awaitColleagues polls until enough stewards answer, and the ledger is known to have begun or this one may found it.
-func (e *Engine) awaitColleagues(l rpc.Link, height int64) ([]report, error) {
-	for tries := 1; ; tries++ {
-		reports, enough := e.poll(l, true)
-		shown := e.noteCommits(reports)
-		lost := height == 0 && e.Found == nil && shown == 0
-		if enough && !lost {
-			return reports, nil
-		}
-		if tries%100 == 10 && lost {
-			e.Log.Error("this steward has no ledger and its key is not new, so it waits for a steward that has the ledger; " +
-				"restore the newest backup, or start it with --found if this network has never run")
-		} else if tries%100 == 0 && !lost {
-			e.Log.Warn("waiting for a quorum of stewards", "answered", len(reports))
-		}
-		if err := rpc.Sleep(l, e.proposeTimeout()/4); err != nil {
-			return nil, err
-		}
-	}
+	return cold, e.fetchCheckpoint(l, h.reports, height)
 }
 
 // noteCommits returns the highest block that the reports show to be decided, and raises e.shown to it.
@@ -210,60 +173,31 @@ func (e *Engine) noteCommits(reports []report) (shown int64) {
 			shown, commit = height, r.Commit
 		}
 	}
-	if err := e.saveCommit(shown, commit); err != nil && shown > e.shown {
+	if err := e.saveCommit(shown, commit); err != nil && shown > e.shown.Load() {
 		e.Log.Warn("note where this steward was shown the ledger to end", "err", err)
 	}
-	e.shown = max(e.shown, shown)
+	e.shown.Store(max(e.shown.Load(), shown))
 	return shown
 }
 
-func countVoting(reports []report) (n int) {
-	for _, r := range reports {
-		if r.Voting {
-			n++
-		}
-	}
-	return n
-}
-
-// heardQuorum reports whether a quorum has answered without counting this steward, or all the others have.
-// Then an honest one has answered from any quorum that decided a block with it.
-func (e *Engine) heardQuorum(reports []report) bool {
-	return len(reports) >= min(e.Verifier.Council().Quorum(), len(e.colleagues()))
-}
-
-// awaitAssurance is for a steward that has forgotten its votes, and has not heard a quorum. It may have decided
-// blocks with a liar and a steward that is away. The one that is away may also be gone for good,
-// so in its place we take the word of those who would have seen what came of such blocks.
-// It returns errAssured once there is reason to start again, since CometBFT asks for each signature only once.
-func (e *Engine) awaitAssurance(l rpc.Link) error {
-	for tries := 0; ; tries++ {
-		if tries%100 == 10 {
-			e.Log.Warn("this steward has forgotten its votes, and casts none until it hears more of the other stewards, or over half of the live peers")
-		}
-		if err := rpc.Sleep(l, e.proposeTimeout()); err != nil {
-			return err
-		}
-		if e.assured = e.Height() > 0 && !e.sitsOut() && !e.machine.Behind() && e.Vouched(); e.assured {
-			return errAssured
-		}
-		if reports, _ := e.poll(l, false); e.heardQuorum(reports) {
-			return errAssured
-		}
-	}
-}
-
 // restrain keeps a signer from every block on which it may have voted in ways that it has forgotten.
-func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock bool, reports []report) {
+func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock, forgetful bool, reports []report) {
 	var resumed, upTo int64 // the block, if any, in which it goes on from its last vote, and the last that it sits out
 	if e.mayResume(reports) {
-		resumed = e.stuckAt
+		if resumed = e.stuckAt; resumed > e.shown.Load() {
+			e.goWithout(reports)
+		}
 	}
 	if lostLock && last.Height != resumed {
 		upTo = last.Height
 	}
-	if e.shown > last.Height { // whoever showed it may not have answered again
-		upTo = e.shown
+	shown := e.shown.Load() // whoever showed it may not have answered again
+	if shown > last.Height {
+		upTo = shown
+	}
+	// An honest steward has shown the block before any that was decided with this one's help, but may not have seen its votes on the next.
+	if forgetful && shown+1 != resumed {
+		upTo = max(upTo, shown+1)
 	}
 	for _, r := range reports {
 		if vote := e.forgottenVote(last, r.Progress); vote != nil && vote.Height == resumed {
@@ -278,6 +212,7 @@ func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock bool, repo
 	}
 	upTo = max(upTo, e.shownEarlier(last))
 	e.abstainsUpTo.Store(upTo)
+	e.forgot.Store(max(upTo, resumed, e.forgot.Load()))
 	if e.owed = nil; upTo > 0 {
 		e.Log.Info("the others are ahead of this disk; not voting until past them", "block", upTo)
 		abstain(last, upTo)
@@ -305,10 +240,22 @@ func (e *Engine) sitsOut() bool { return e.abstainsUpTo.Load() > e.Height() }
 // have lost a lock. A liar could hide that the block was decided with that lock, and one honest steward alone need know better.
 // So all must answer, and all who remember their votes must have the same lock. Then either nothing can have been decided,
 // or they keep any other block from a quorum without us.
+//
+// If more of the others are in its own case, or are excused, than the council can bear, no rule could guard against a liar.
+// It is then enough that nobody shows the block to be decided.
 func (e *Engine) mayResume(reports []report) bool {
+	if len(e.missing(reports)) > 0 {
+		return false
+	}
+	faults, lost := e.Verifier.Council().Faults(), len(e.unanswered(reports))
+	for _, r := range reports {
+		if r.Forgot > 0 && r.Forgot == e.stuckAt {
+			lost++
+		}
+	}
 	remembering := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return r.SitsOut })
 	differs := func(r report) bool { return r.Lock == proof.Hash{} || r.Lock != remembering[0].Lock }
-	return len(reports) == len(e.colleagues()) && len(remembering) > e.Verifier.Council().Faults() && !slices.ContainsFunc(remembering, differs)
+	return lost > faults || len(remembering) > faults && !slices.ContainsFunc(remembering, differs)
 }
 
 // shownBy returns the block that a steward has shown to be decided, or zero.
@@ -374,8 +321,8 @@ func decided(chain string, v *proof.Verifier, commit *types.Commit) bool {
 	return serving >= current.Quorum() || serving > current.Faults() && countSigners(chain, previous, commit) >= previous.Quorum()
 }
 
-func countSigners(chain string, council proof.Council, commit *types.Commit) (signers int) {
-	for _, s := range council {
+func countSigners(chain string, stewards proof.Council, commit *types.Commit) (signers int) {
+	for _, s := range stewards {
 		key := publicKey(s.ID)
 		i := slices.IndexFunc(commit.Signatures, func(sig types.CommitSig) bool {
 			return sig.BlockIDFlag == types.BlockIDFlagCommit && slices.Equal(sig.ValidatorAddress, key.Address())
@@ -395,11 +342,16 @@ func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 	began, beganWall := time.Now(), e.Now().Round(0)
 	for waiting := false; ; {
 		before := e.Height()
-		if err := rpc.Sleep(l, 20*e.proposeTimeout()); err != nil {
+		pause := 20 * e.proposeTimeout()
+		if e.sitsOut() && e.stuckAt < e.abstainsUpTo.Load() { // the others may need it
+			pause = 8 * e.proposeTimeout()
+		}
+		if err := rpc.Sleep(l, pause); err != nil {
 			return err
 		}
 		reports, _ := e.poll(l, false)
 		silent = node.dropSilent(reports, silent)
+		e.standing.wait(wire.NoWait, nil)
 		if e.Height() != before {
 			waiting = false
 			continue
@@ -412,11 +364,14 @@ func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 			node.cast(e.owed)
 		}
 		// Whatever votes the others hold have long reached each other by now.
-		if e.abstainsUpTo.Load() == before+1 && len(reports) == len(e.colleagues()) {
+		if e.abstainsUpTo.Load() == before+1 && len(e.missing(reports)) == 0 {
 			e.stuckAt = before + 1
 			return errNeeded
 		}
-		if waiting {
+		if e.abstainsUpTo.Load() == before+1 {
+			e.standing.wait(wire.WaitForgetful, e.missing(reports))
+			e.Log.Warn("no block is being agreed, and this steward "+council.Explain(e.Waiting()), "block", before)
+		} else if waiting {
 			// Not the round state: its lock is held during the disk writes that may be the trouble.
 			e.Log.Warn("no block is being agreed; a quorum of stewards must be connected, with working disks",
 				"block", before, "connected", node.Switch().Peers().Size(), "answering", len(reports), "abstaining", e.sitsOut())

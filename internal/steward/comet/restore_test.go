@@ -2,6 +2,7 @@ package comet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -32,7 +33,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -58,23 +58,34 @@ func (m *mortal) Behind() bool {
 	return m.dead.Load() || m.engine.Height() < m.witnessed
 }
 
-// A quartet is four engines, any of which can be stopped and started again.
+// A quartet is four engines, or seven where a test says so, any of which can be stopped and started again.
 type quartet struct {
 	*testing.T
 	net     *prooftest.Network
-	engines [4]atomic.Pointer[Engine]
-	stop    [4]func()
+	engines []atomic.Pointer[Engine]
+	stop    []func()
 
-	listens   time.Duration  // for witnesses, after a cold start
-	witnessed int64          // the block whose epoch they hold
-	deaf      [4]atomic.Bool // it answers no polls
+	listens   time.Duration // for witnesses, after a cold start
+	witnessed int64         // the block whose epoch they hold
+	deaf      []atomic.Bool // it answers no polls
 	mayHalt   atomic.Bool
-	halted    [4]atomic.Bool
+	halted    []atomic.Bool
 	shown     atomic.Pointer[types.Vote] // if set, steward 0 holds this vote of whoever asks
 }
 
 func newQuartet(t *testing.T, checkpointBytes int) *quartet {
-	q, pool := &quartet{T: t, net: prooftest.New(3, 4)}, new(ports.Pool)
+	q := newCouncil(t, 4)
+	for i := range q.engines {
+		q.start(i, Config{Dir: t.TempDir(), Found: func() error { return nil }, CheckpointBytes: checkpointBytes})
+	}
+	return q
+}
+
+// newCouncil starts none of the stewards.
+func newCouncil(t *testing.T, size int) *quartet {
+	q, pool := &quartet{T: t, net: networkOf(size)}, new(ports.Pool)
+	q.engines, q.stop = make([]atomic.Pointer[Engine], size), make([]func(), size)
+	q.deaf, q.halted = make([]atomic.Bool, size), make([]atomic.Bool, size)
 	t.Cleanup(pool.Release)
 	for i := range q.engines {
 		var err error
@@ -82,14 +93,21 @@ func newQuartet(t *testing.T, checkpointBytes int) *quartet {
 			t.Fatal(err)
 		}
 	}
-	for i := range q.engines {
-		q.start(i, Config{Dir: t.TempDir(), Found: func() error { return nil }, CheckpointBytes: checkpointBytes})
-	}
 	return q
 }
 
+// networkOf returns a network of at least four stewards.
+func networkOf(stewards int) *prooftest.Network {
+	net := prooftest.New(3, 4)
+	for seat := len(net.Stewards); seat < stewards; seat++ {
+		net.Stewards = append(net.Stewards, prooftest.Secret("steward %d", seat))
+		net.Genesis.Stewards = append(net.Genesis.Stewards, proof.Steward{Contact: proof.Contact{ID: net.Stewards[seat].Key()}})
+	}
+	return net
+}
+
 func (q *quartet) start(seat int, c Config) {
-	c.Identity, c.Listen, c.Verifier = q.net.Stewards[seat], q.net.Genesis.Stewards[seat].Consensus, q.net.Verifier()
+	c.Identity, c.Listen, c.Verifier = q.net.Stewards[seat], cmp.Or(c.Listen, q.net.Genesis.Stewards[seat].Consensus), q.net.Verifier()
 	ctx, cancel := context.WithCancel(context.Background())
 	// A steward whose consensus has halted is stopped, since its next start could panic and end all the tests.
 	halt := func(_ []string, a slog.Attr) slog.Attr {
@@ -285,36 +303,46 @@ func TestTheLedgerGoesOnWhenADeadStewardReturnsToARestoredOne(t *testing.T) {
 	}
 }
 
-// One steward is dead. Another loses its folder after it has voted on the block that the rest are deciding.
+// One steward of seven is dead. Another loses its folder after it has voted on the block that the rest are deciding.
 func TestTheLedgerGoesOnWhenAStewardIsRestoredWhileAnotherIsDead(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-23") {
-		return
+	t.Parallel()
+	q := newCouncil(t, 7)
+	for seat := range q.engines {
+		q.start(seat, Config{Dir: t.TempDir(), Found: func() error { return nil }})
 	}
-	q := restoreWhileAnotherIsDead(t)
+	for seat := range q.engines {
+		if err := q.sync(seat, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	q.awaitIdle()
+	q.stop[6]()
+	q.stop[4]() // only to hold the block open
+	q.engines[5].Load().machine.(*mortal).doomed.Store(true)
+	if q.sync(0, 2*time.Second) == nil {
+		t.Fatal("four stewards have decided a block")
+	}
+	q.stop[5]()
+	q.start(5, Config{Dir: t.TempDir()})
+	q.start(4, Config{Dir: q.engines[4].Load().Dir})
+	if q.sync(0, time.Minute) != nil || q.sync(5, time.Minute) != nil {
+		t.Fatalf("no block is agreed:%v", q)
+	}
+	q.stop[4]()
 	if q.sync(0, time.Minute) != nil {
-		t.Errorf("a minute later three are running, and no block is agreed after %d", q.engines[0].Load().Height())
+		t.Errorf("the restored steward does not vote:%v", q)
 	}
 }
 
-// "If that cannot be done, or does not help, stop all the stewards and start them together."
-func TestStartingTogetherEndsTheWaitForADeadSteward(t *testing.T) {
+// Of four, that is one too many, so it takes an operator's word that the dead one has decided nothing.
+func TestWithoutEndsARestoredStewardsWaitForADeadOne(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
 	q := restoreWhileAnotherIsDead(t)
-	q.await(2, func(e *Engine) bool { return e.Height() == q.engines[0].Load().Height() })
-	for seat := range 3 {
-		q.stop[seat]()
-	}
-	q.listens = 3 * time.Second
-	var heard atomic.Bool
-	for seat := range 3 {
-		q.start(seat, Config{Dir: q.engines[seat].Load().Dir, Vouched: heard.Load})
-	}
-	for seat := range 2 { // the peers are heard only when the others have its forgotten vote again
-		q.await(seat, func(*Engine) bool { return q.roundState(seat).Step >= cstypes.RoundStepPrevote })
-	}
-	heard.Store(true)
+	q.awaitWait(2, wire.WaitForgetful, 3)
+	q.stop[2]()
+	q.start(2, Config{Dir: q.engines[2].Load().Dir, Without: q.ids(3)})
 	if q.sync(0, time.Minute) != nil {
 		t.Errorf("no block is agreed:%v", q)
 	}
@@ -340,25 +368,17 @@ func restoreWhileAnotherIsDead(t *testing.T) *quartet {
 
 func TestARestoredStewardAndALiarDoNotDecideABlockAgain(t *testing.T) {
 	slow.Test(t)
-	tryToDecideTwice(t, true, nil)
+	tryToDecideTwice(t, true)
 }
 
 func TestARestoredStewardAndALiarDoNotDecideAgainWhatTheThirdNeverSaw(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "stewards-24") {
-		return
-	}
-	tryToDecideTwice(t, false, nil)
-}
-
-func TestARestoredStewardAndALiarDecideNothingAgainOutOfThePeersHearing(t *testing.T) {
-	slow.Test(t)
-	tryToDecideTwice(t, false, func() bool { return false })
+	tryToDecideTwice(t, false)
 }
 
 // Steward 0 is cut off while the others decide a block, perhaps after it has seen steward 2 vote on that.
 // Then 3 is cut off in its turn, 2 loses its folder, and 1 lies: it says that it has decided nothing.
-func tryToDecideTwice(t *testing.T, seen bool, vouched func() bool) {
+func tryToDecideTwice(t *testing.T, seen bool) {
 	t.Parallel()
 	q := newQuartet(t, 0)
 	for seat := range q.engines {
@@ -390,7 +410,7 @@ func tryToDecideTwice(t *testing.T, seen bool, vouched func() bool) {
 		q.deliver(0, signedVote(q.net, 2, cmtproto.PrevoteType, before+1, 0), last)
 	}
 	q.start(1, Config{Dir: pretended})
-	q.start(2, Config{Dir: t.TempDir(), Vouched: vouched})
+	q.start(2, Config{Dir: t.TempDir()})
 	if q.sync(0, 30*time.Second) == nil {
 		t.Errorf("steward 3 has blocks %d to %d, and steward 0 has agreed on others, up to %d", before+1, decided, q.engines[0].Load().Height())
 	}
@@ -651,7 +671,7 @@ func TestAStewardSitsOutTheLastBlockThatAnyoneShowsIt(t *testing.T) {
 		"the block was decided without it":     {privval.FilePVLastSignState{Height: 9, Step: 2}, []report{{Progress: commitEvidence(net, 9, 1, 2, 3)}}, 0},
 	} {
 		e := New(Config{Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, nil)
-		if e.restrain(&c.last, false, c.reports); e.abstainsUpTo.Load() != c.want {
+		if e.restrain(&c.last, false, false, c.reports); e.abstainsUpTo.Load() != c.want {
 			t.Errorf("%s: it sits out up to block %d, want %d", name, e.abstainsUpTo.Load(), c.want)
 		}
 	}

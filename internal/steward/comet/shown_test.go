@@ -10,6 +10,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
@@ -43,7 +44,7 @@ func TestAStewardRemembersAfterARestartWhereItWasShownTheLedgerToEnd(t *testing.
 			}
 		}
 		e := New(config, nil)
-		if e.restrain(&privval.FilePVLastSignState{Height: c.height, Step: c.step}, false, nil); e.abstainsUpTo.Load() != c.want {
+		if e.restrain(&privval.FilePVLastSignState{Height: c.height, Step: c.step}, false, false, nil); e.abstainsUpTo.Load() != c.want {
 			t.Errorf("%s: it sits out up to block %d, want %d", name, e.abstainsUpTo.Load(), c.want)
 		}
 	}
@@ -53,7 +54,31 @@ func TestAStewardThatCannotSaveACommitStillSitsOutItsBlock(t *testing.T) {
 	net := prooftest.New(3, 4)
 	e := New(Config{Dir: filepath.Join(os.DevNull, "consensus"), Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, nil)
 	e.noteCommits([]report{{Progress: commitEvidence(net, 9, 1, 2, 3)}})
-	if e.restrain(new(privval.FilePVLastSignState), false, nil); e.abstainsUpTo.Load() != 9 {
+	if e.restrain(new(privval.FilePVLastSignState), false, false, nil); e.abstainsUpTo.Load() != 9 {
 		t.Errorf("it sits out up to block %d, want 9", e.abstainsUpTo.Load())
+	}
+}
+
+func TestAStewardSitsOutABlockThatItWasShownBeforeConsensusStartedAgain(t *testing.T) {
+	net := prooftest.New(3, 4)
+	e := New(Config{Dir: t.TempDir(), Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, nil)
+	e.noteCommits([]report{{Progress: commitEvidence(net, 9, 1, 2, 3)}, {Progress: commitEvidence(net, 1000, 1)}})
+	if e.restrain(&privval.FilePVLastSignState{Height: 3}, false, false, nil); e.abstainsUpTo.Load() != 9 {
+		t.Errorf("it sits out up to block %d, want 9", e.abstainsUpTo.Load())
+	}
+}
+
+// To sit out the blocks before the one that it resumes must not take a steward back to that block's first round.
+func TestAStewardThatResumesABlockDoesNotRepeatItsForgottenVote(t *testing.T) {
+	net := prooftest.New(3, 4)
+	e := New(Config{Dir: t.TempDir(), Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, nil)
+	p := commitEvidence(net, 9, 0, 1, 2)
+	p.Vote, p.Lock = voteEvidence(signedVote(net, 0, cmtproto.PrecommitType, 10, 2)).Vote, proof.Hash{1}
+	reports := []report{{Progress: p}, {Progress: p}, {Progress: p}}
+	e.stuckAt = 10
+	e.noteCommits(reports)
+	var last privval.FilePVLastSignState
+	if e.restrain(&last, false, false, reports); last.Height != 10 || last.Round != 2 || last.Step != stepOf(cmtproto.PrecommitType) {
+		t.Errorf("it goes on from %d/%d/%d, and has precommitted in round 2 of block 10", last.Height, last.Round, last.Step)
 	}
 }

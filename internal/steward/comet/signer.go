@@ -35,15 +35,13 @@ type signer struct {
 // machine has yet to make, so the block in question was decided long ago.
 var errDecided = errors.New("this steward's ledger is behind a signed epoch")
 
-var errUnsure = errors.New("this steward may have helped to decide blocks that it has not been shown")
-
 // refusal returns why the steward signs nothing just now, or nil.
 func (s *signer) refusal() error {
 	switch {
 	case s.engine.behind():
 		return errDecided
-	case s.engine.doubts():
-		return errUnsure
+	case s.engine.foundShort.Load():
+		return errShort
 	}
 	return nil
 }
@@ -68,7 +66,7 @@ func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
 		return err
 	}
 	if v.Type == cmtproto.PrecommitType && len(v.BlockID.Hash) > 0 {
-		s.engine.standing.CompareAndSwap(untested, current) // a quorum has prevoted for the block
+		s.engine.untested.Store(false) // a quorum has prevoted for the block
 		block := cmp.Or(s.rounds.LockedBlock, s.rounds.ProposalBlock)
 		v.Timestamp = s.engine.clock.vote(v.Height, block.Time, time.Now(), s.engine.Now())
 	}

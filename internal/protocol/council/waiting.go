@@ -1,0 +1,95 @@
+package council
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// AskWaiting asks stewards what keeps them from voting, and returns the answers that come in time.
+func AskWaiting(link rpc.Link, stewards proof.Council, timeout time.Duration) map[proof.Key]*wire.Waiting {
+	request, answers := new(wire.AskWaiting), make(map[proof.Key]*wire.Waiting)
+	for _, s := range stewards {
+		link.Ask(s.Contact, request, timeout)
+	}
+	for until, left := link.Now().Add(timeout), len(stewards); left > 0; {
+		a, ok := link.Next(until)
+		if !ok {
+			break
+		}
+		if a.Request != request {
+			continue
+		}
+		left--
+		if answer, err := rpc.As[*wire.Waiting](a); err == nil {
+			answers[a.From.ID] = answer
+		}
+	}
+	return answers
+}
+
+// Explain says whom a steward waits for and what its operator can do, in words that follow "It". It returns "" if nothing is amiss.
+func Explain(s *wire.Waiting) string {
+	missing := names(s.Missing)
+	var flags []string
+	for _, id := range s.Missing {
+		flags = append(flags, "--without "+id.String())
+	}
+	remedy := fmt.Sprintf("Start what is missing, or check its address. If it is off for good, and only then, restart the waiting stewards with %s; "+
+		"whatever only the missing have of the ledger is then lost.", strings.Join(flags, " "))
+	switch {
+	case s.Wait == wire.WaitToBeLetIn:
+		return "is not in the council, and waits until the stewards have voted for it with `nominate`."
+	case s.Wait == wire.WaitForQuorum:
+		return fmt.Sprintf("waits for %s, because too few stewards answer to agree on anything. Start them, or check their addresses.", missing)
+	case s.Wait == wire.WaitForAll:
+		return fmt.Sprintf("waits for %s, because most stewards have just started, and cannot tell that from a return from backups. %s", missing, remedy)
+	case s.Wait == wire.WaitForgetful:
+		return fmt.Sprintf("waits for %s, because it has forgotten its votes, and only a quorum of the others can show them. %s", missing, remedy)
+	case s.Wait == wire.WaitForLedger:
+		return "has no ledger, or one older than an epoch that others hold, and no steward that answers has more. " +
+			"Start a steward that has the newest ledger, or restore the newest backup. If this network has never run, start it with --found."
+	case len(s.Unreached) > 0:
+		return fmt.Sprintf("cannot connect to the address for stewards of %s. Check that address, the firewalls and --consensus.", names(s.Unreached))
+	}
+	return ""
+}
+
+// ExplainAll returns a sentence or two for each group of stewards that say the same of their trouble, in the order of their seats.
+func ExplainAll(stewards proof.Council, answers map[proof.Key]*wire.Waiting) (sentences []string) {
+	var troubles []string
+	who := make(map[string][]proof.Key)
+	for _, s := range stewards {
+		if answer := answers[s.ID]; answer != nil {
+			if trouble := Explain(answer); trouble != "" {
+				if who[trouble] = append(who[trouble], s.ID); len(who[trouble]) == 1 {
+					troubles = append(troubles, trouble)
+				}
+			}
+		}
+	}
+	for _, trouble := range troubles {
+		subject := "The"
+		if len(who[trouble]) > 1 {
+			subject = "Each of the"
+		}
+		sentences = append(sentences, fmt.Sprintf("%s %s says that it %s", subject, names(who[trouble]), trouble))
+	}
+	return sentences
+}
+
+// names returns words such as "stewards 1a2b and 3c4d".
+func names(ids []proof.Key) string {
+	var short []string
+	for _, id := range ids {
+		short = append(short, id.Short())
+	}
+	if last := len(short) - 1; last > 0 {
+		return "stewards " + strings.Join(short[:last], ", ") + " and " + short[last]
+	}
+	return "steward " + strings.Join(short, "")
+}
