@@ -43,7 +43,7 @@ Our first version let a backup pass in four more ways.
 
 | a backup passed if | what closed that |
 |---|---|
-| the stewards had restarted meanwhile | They save the marks once in a lease, and when they stop. That is about 2 MB every 20 s at 40,000 peers, and now 5 MB with the peers' signatures (calculated). |
+| the stewards had restarted meanwhile | They [save each mark before its lease](#no-lease-outlives-its-mark). |
 | it grew past its old mark by repair, and was restarted before it reached them | The store keeps the mark at which it was first opened until the stewards have judged it. |
 | it was of an earlier store, as when one backup is restored twice | A store that the ledger does not name takes a new id. Remembering several stores for each peer would have let a liar flush out the rest. |
 | it was restored in the middle of a handover | Every request of a handover waits for the check, and not only the first. |
@@ -51,9 +51,26 @@ Our first version let a backup pass in four more ways.
 Our wrong guess was the first row. We had thought that peers would simply say their marks again, but the peer that matters is the one that is down.
 The same guess let a backup pass once the stewards had been restored or replaced. A steward now [fetches the others' marks](bugs/stewards-91.md) before it answers a peer.
 
+## No lease outlives its mark
+
+Stewards first saved all the marks once in a lease. That had four bugs in a row, from [stewards-130](bugs/stewards-130.md) to [stewards-135](bugs/stewards-135.md), all of one kind: a lease had been granted, and its mark was only in memory. So the order is now the other way round.
+
+| option | verdict |
+|---|---|
+| Write the whole file before each lease | It is 12 MB at 100,000 peers (calculated). |
+| Answer at once, if the mark of the heartbeat *before* is durable | Nothing waits, but each lease is still one heartbeat ahead of the disk. |
+| Have each heartbeat's goroutine wait for a shared sync | Simple, but a slow disk holds a goroutine and its stack for each of 20,000 heartbeats a second. Only handlers that tests have wrapped go this way. |
+| **Hold the reply, append the changed marks to a log, and send all the held replies after one sync** | Chosen. A peer whose mark has not changed is answered at once. |
+
+Syncs are at least a five-hundredth of a heartbeat apart. At most 8,192 replies are held, and four for one peer; the rest go at once, without a lease. The file `marks` keeps its format, so there is nothing to convert: the log lies beside it, and is folded into it at each start and at four times its size.
+
+MEASURED
+
+The simulator's stewards still lose up to a lease's marks in a crash, which is harsher than what ships.
+
 ## What is left
 
-A backup still passes if it lacks only what was written since the last heartbeat that the stewards remember. Byte for byte, it is the disk that a power cut at that moment would have left.
+A backup still passes if it lacks only what was written since the last heartbeat that won a lease. Byte for byte, it is the disk that a power cut at that moment would have left.
 It gives a wrong answer only if such members and the liars are over f in one cohort, and every other member who had the write is down.
 
 | a way to close it | why not |
@@ -62,5 +79,5 @@ It gives a wrong answer only if such members and the liars are over f in one coh
 | Never count a member that crashed | A power cut everywhere would leave every cohort with a gap for good. |
 | Note when the store's files were created | That sees `cp` and `tar`, but not a snapshot of the disk or `rsync`, and it takes a folder that was only moved for a backup. |
 
-A lying steward can also hide a backup, if no honest steward among those who answer had heard the mark, or only one that lacks the peer's signature.
+A lying steward cannot hide a mark that won a lease, since an honest steward is in both quorums, unless that one has only the number, from a file of an earlier version.
 And the marks are gone if all the stewards lose them at once.

@@ -59,6 +59,7 @@ func TestAQuorumThatRestartsAfterAChangeOfCouncilGoesOn(t *testing.T) {
 	founders[2].stop()
 	founders[3].stop()
 	log := founders[2].transcribe()
+	founders[2].config.Without, founders[3].config.Without = []proof.Key{founders[1].ID}, []proof.Key{founders[1].ID} // not the retired one
 	n.launch(founders[2], founders[3])
 	n.eventually("come back", func() error {
 		if _, err := call[*wire.Ledger](n.client, founders[2], new(wire.AskLedger)); err != nil {
@@ -451,5 +452,24 @@ func TestNominateDoesNotCountAStewardThatIsStalled(t *testing.T) {
 	}
 	if err := steward.CheckNomination(link, net.Verifier(), serving[1:]); err != nil {
 		t.Errorf("that steward cannot be dropped: %v", err)
+	}
+}
+
+// So does one whose disk hangs while it opens its folder.
+func TestNominateCountsNoNewcomerThatOnlySaysThatItIsBusy(t *testing.T) {
+	net := prooftest.New(3, 4)
+	newcomer := proof.Steward{Contact: proof.Contact{ID: prooftest.Secret("newcomer").Key()}}
+	net.Genesis.Stewards = net.Genesis.Stewards[:2]
+	for _, says := range []wire.Message{wire.Fail(wire.ErrBusy), &wire.Waiting{Wait: wire.WaitToBeLetIn}} {
+		link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+			if to.ID == newcomer.ID {
+				return says, 0
+			}
+			return new(wire.Ledger), 0
+		})
+		err := steward.CheckNomination(link, net.Verifier(), append(slices.Clone(net.Genesis.Stewards), newcomer))
+		if (err == nil) != rpc.Is[*wire.Waiting](says) {
+			t.Errorf("the newcomer says %v: %v", says, err)
+		}
 	}
 }

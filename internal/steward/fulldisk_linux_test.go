@@ -11,9 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 )
 
@@ -108,29 +106,37 @@ func (n *network) startOnSmallDisk(dir string) (d *daemon, fill func()) {
 	}
 }
 
-func TestAStewardWithAFullDiskGoesOnSavingMarks(t *testing.T) {
+func TestAStewardWithAFullDiskGrantsNoLeaseWhoseMarkIsNotSaved(t *testing.T) {
 	slow.Test(t)
 	onSmallDisk(t, func(dir string) {
 		n := newNetwork(t)
 		d, fill := n.startOnSmallDisk(dir)
 		p := n.join(d, 4)[0]
+		n.route(d)
 		p.silence()
-		saves := func(mark uint64) {
-			insist[*wire.Lease](n, p, d, &wire.Heartbeat{StoreMark: wire.StoreMark{Mark: mark}})
-			n.eventually("save the mark", func() error {
-				file, _ := os.ReadFile(filepath.Join(d.config.Dir, "marks"))
-				if saved := stewardship.LoadMarks(file).Note(p.id(), wire.StoreMark{}); saved != mark {
-					return fmt.Errorf("the file has %d, and not %d", saved, mark)
+		var mark uint64
+		leases := func(want bool, before func()) {
+			n.eventually(fmt.Sprint("leased: ", want), func() error {
+				before()
+				mark++
+				leased := n.leased(d, p, mark)
+				if saved := savedMark(d, p); leased && saved != mark {
+					t.Fatalf("a lease is granted on the mark %d, and the disk has %d", mark, saved)
+				} else if leased != want {
+					return errors.New("not yet")
 				}
 				return nil
 			})
 		}
-		saves(1)
-		saves(2) // so the first save has ended, with room in reserve
-		for mark := range uint64(3) {
-			fill()
-			saves(1000 + mark)
-		}
+		leases(true, func() {})
+		leases(false, fill)
+		n.must(os.Remove(filepath.Join(dir, "filler")))
+		n.eventually("save the last mark", func() error {
+			if saved := savedMark(d, p); saved != mark {
+				return fmt.Errorf("the disk has %d, and not %d", saved, mark)
+			}
+			return nil
+		})
 	})
 }
 
@@ -151,21 +157,6 @@ func TestAStewardWithAFullDiskSaysThatItIsStalled(t *testing.T) {
 		says(true)
 		n.must(os.Remove(filepath.Join(dir, "filler")))
 		says(false)
-	})
-}
-
-// No mark has changed since the start, so nothing has been saved yet.
-func TestAStewardHoldsRoomForTheMarksBeforeItHasAny(t *testing.T) {
-	slow.Test(t)
-	n := newNetwork(t)
-	d := n.stewards[0]
-	n.launch(d)
-	n.eventually("make the spare file", func() error {
-		info, err := os.Stat(filepath.Join(d.config.Dir, "marks.spare"))
-		if err == nil && info.Size() == 0 {
-			return errors.New("it is empty")
-		}
-		return err
 	})
 }
 
@@ -203,9 +194,6 @@ func TestANewcomerWithAFullDiskDoesNotPassForOneThatIsWaiting(t *testing.T) {
 
 func TestANewcomerThatIsStartedOnAFullDiskSaysSo(t *testing.T) {
 	slow.Test(t)
-	if knownbug.Open(t, "stewards-136") {
-		return
-	}
 	onSmallDisk(t, func(dir string) {
 		n := newNetwork(t)
 		d := n.newSteward()

@@ -5,101 +5,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/durable"
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
-	"lanternpost.org/lanternpost/internal/steward/comet"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-func marksPath(dir string) string { return filepath.Join(dir, "marks") }
-
-// The spare file holds room for the marks, and is never read. The former file exists only while the two change places.
-func spareMarksPath(dir string) string  { return marksPath(dir) + ".spare" }
-func formerMarksPath(dir string) string { return marksPath(dir) + ".former" }
-
-func checkMarks(dir string) error {
-	file, _ := os.ReadFile(marksPath(dir))
-	if err := stewardship.CheckMarks(file); err != nil {
-		return fmt.Errorf("%s: %w", marksPath(dir), err)
-	}
-	return nil
-}
-
-func loadMarks(dir string) *stewardship.Marks {
-	file, err := os.ReadFile(marksPath(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		file, _ = os.ReadFile(formerMarksPath(dir))
-	}
-	return stewardship.LoadMarks(file)
-}
-
-func saveMarks(dir string, m *stewardship.Marks) error {
-	defer holdRoomForMarks(dir)
-	return m.Save(func(file []byte) error {
-		err := durable.WriteFile(marksPath(dir), file, 0o600)
-		if comet.DiskFull(err) && swapMarks(dir, file) == nil {
-			return nil
-		}
-		return err
-	})
-}
-
-// leastSpareBytes is the room that is held before there are any marks.
-const leastSpareBytes = 4096
-
-// holdRoomForMarks sees that the spare file is as large as the file of marks, whether or not those have changed.
-func holdRoomForMarks(dir string) {
-	size := int64(leastSpareBytes)
-	if marks, err := os.Stat(marksPath(dir)); err == nil {
-		size = max(size, marks.Size())
-	}
-	if spare, err := os.Stat(spareMarksPath(dir)); err != nil || spare.Size() < size {
-		_ = writeSpareMarks(dir, make([]byte, size)) // the next save tries again
-	}
-}
-
-// writeSpareMarks writes over the spare file, in the room that it has.
-func writeSpareMarks(dir string, file []byte) error {
-	f, err := os.OpenFile(spareMarksPath(dir), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	if _, err = f.Write(file); err == nil {
-		err = f.Truncate(int64(len(file)))
-	}
-	return errors.Join(err, f.Sync(), f.Close())
-}
-
-// swapMarks saves the marks without a new block or inode: the spare file becomes the file of marks, and that becomes the spare.
-// A crash at any point leaves the old marks or the new ones for loadMarks.
-func swapMarks(dir string, file []byte) error {
-	if err := writeSpareMarks(dir, file); err != nil {
-		return err
-	}
-	current, spare, former := marksPath(dir), spareMarksPath(dir), formerMarksPath(dir)
-	for _, move := range [][2]string{{current, former}, {spare, current}, {former, spare}} {
-		if err := os.Rename(move[0], move[1]); err != nil && (move[0] == spare || !errors.Is(err, fs.ErrNotExist)) {
-			return err
-		}
-	}
-	return durable.SyncDir(dir)
-}
-
 // slowSaveLeases is how many leases a save may take before it counts as failed. A disk that is only busy takes far less.
 const slowSaveLeases = 4
 
-// markKeeping says whether the marks are reaching the disk. While they are not, the steward grants no lease,
-// or peers would go on writing, and after its restart it could not tell them from their backups.
+// markKeeping says whether the marks are reaching the disk. While they are not, the steward says that it
+// is stalled, and answers heartbeats at once and without a lease.
 type markKeeping struct {
+	files markFiles                 // guarded by mu
+	wake  chan struct{}             // says that a mark may have changed
 	mu    sync.Mutex                // held during a save
 	until atomic.Pointer[time.Time] // when leases must stop; nil if the last save succeeded and none is under way
 }
@@ -132,20 +55,60 @@ func (k *markKeeping) attempt(limit time.Duration, save func() error) error {
 	return nil
 }
 
-// keepMarks saves the marks once in a lease, and when the steward stops.
+// syncsPerHeartbeat bounds how often the marks are synced: every 10 ms with the public timings. A lease is that much later at most.
+const syncsPerHeartbeat = 500
+
+// keepMarks saves the marks as they change, and when the steward stops.
 func (s *steward) keepMarks() {
-	s.saveMarks() // to hold room for them
+	heartbeat, marks := s.timing.Heartbeat.Std(), s.peerServer.Marks
 	for running := true; running; {
-		running = s.sleep(s.timing.Lease.Std())
-		s.saveMarks()
+		if s.saveMarks() != nil {
+			running = s.sleep(heartbeat / 4)
+			continue
+		}
+		for running = s.sleep(heartbeat / syncsPerHeartbeat); running && !marks.Unsaved(); {
+			running = s.await(s.markKeeping.wake, heartbeat) // a recall does not wake it
+		}
 	}
+	marks.Close()
+	_ = s.saveMarks()
 }
 
-func (s *steward) saveMarks() {
-	save := func() error { return saveMarks(s.Dir, s.peerServer.Marks) }
-	if err := s.markKeeping.attempt(slowSaveLeases*s.timing.Lease.Std(), save); err != nil {
+func (s *steward) saveMarks() error {
+	k := &s.markKeeping
+	hadFailed := k.hasFailed()
+	err := k.attempt(slowSaveLeases*s.timing.Lease.Std(), func() error { return k.files.save(s.peerServer.Marks) })
+	if err != nil && !hadFailed {
 		s.Log.Warn("the peers' marks are not saved, so this steward grants no lease", "err", err)
+	} else if err == nil && hadFailed {
+		s.Log.Info("the peers' marks are saved again")
 	}
+	return err
+}
+
+// afterMark returns a reply to a peer's heartbeat, unless it grants a lease and the peer's mark
+// is not durable yet. Then it returns nil, and later gets the reply, without its leases if the save fails.
+func (s *steward) afterMark(peer proof.Key, lease *wire.Lease, later func(wire.Message)) wire.Message {
+	defer func() {
+		select {
+		case s.markKeeping.wake <- struct{}{}:
+		default:
+		}
+	}()
+	if !slices.ContainsFunc(lease.Seats, func(seat wire.SeatLease) bool { return seat.Leased }) {
+		return lease
+	}
+	final := func(saved bool) *wire.Lease {
+		for i := range lease.Seats {
+			lease.Seats[i].Leased = lease.Seats[i].Leased && saved
+		}
+		return lease
+	}
+	saved, held := s.peerServer.Marks.Hold(peer, func(saved bool) { later(final(saved)) })
+	if held {
+		return nil
+	}
+	return final(saved)
 }
 
 func (s *steward) listMarks(from proof.Key, m *wire.ListMarks) (*wire.Marks, error) {
@@ -202,7 +165,7 @@ func (s *steward) recallMarks(ctx context.Context) error {
 		if hasQuorum() {
 			quorumAt = cmp.Or(quorumAt, time.Now())
 			if int(tried.Load()) == len(serving) || time.Since(quorumAt) >= heartbeat/4 {
-				s.saveMarks()
+				_ = s.saveMarks()
 				return nil
 			}
 		} else if !warned && time.Since(began) > 2*s.timing.Lease.Std() {

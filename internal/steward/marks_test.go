@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -46,7 +46,7 @@ func (n *network) givesAway(d *daemon, p *peer) error {
 func (n *network) restore(d *daemon) {
 	d.stop()
 	n.wipe(d)
-	n.must(os.Remove(filepath.Join(d.config.Dir, "marks")))
+	n.must(errors.Join(os.Remove(filepath.Join(d.config.Dir, "marks")), os.Remove(filepath.Join(d.config.Dir, "marks.log"))))
 	n.start(d)
 }
 
@@ -137,9 +137,6 @@ func TestAStewardThatCannotSaveMarksGrantsNoLease(t *testing.T) {
 // The steward's disk fails, and it hears two more heartbeats before it is stopped in good order.
 func TestAStewardThatCouldNotSaveMarksGivesABackupAwayAfterItsRestart(t *testing.T) {
 	slow.Test(t)
-	if knownbug.Open(t, "stewards-135") {
-		return
-	}
 	n := newNetwork(t)
 	n.start(n.stewards...)
 	d := n.stewards[0]
@@ -154,6 +151,44 @@ func TestAStewardThatCouldNotSaveMarksGivesABackupAwayAfterItsRestart(t *testing
 	}
 	d.stop()
 	n.must(os.Remove(path))
+	n.start(d)
+	n.must(n.givesAway(d, p))
+}
+
+// leased sends a signed mark, and reports whether the reply grants a lease.
+func (n *network) leased(d *daemon, p *peer, mark uint64) bool {
+	m := p.heartbeat()
+	m.Mark = mark
+	m.MarkSigned = p.identity.Sign(m.StoreMark.Digest())
+	return slices.ContainsFunc(insist[*wire.Lease](n, p, d, m).Seats, func(s wire.SeatLease) bool { return s.Leased })
+}
+
+// savedMark returns the mark that a steward would have of a peer if it were killed now.
+func savedMark(d *daemon, p *peer) uint64 {
+	log, _ := os.ReadFile(filepath.Join(d.config.Dir, "marks.log")) // first, since it is emptied last
+	file, _ := os.ReadFile(filepath.Join(d.config.Dir, "marks"))
+	marks := stewardship.LoadMarks(file)
+	marks.Replay(log)
+	return marks.Note(p.id(), wire.StoreMark{})
+}
+
+// No other steward has heard the mark.
+func TestAStewardThatIsKilledJustAfterALeaseHasItsMark(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.checkpointOften()
+	d := n.stewards[0]
+	n.spawn(d)
+	n.start(n.stewards[1:]...)
+	p := n.join(d, 4)[0]
+	n.route(d)
+	p.silence()
+	for mark := lastMark.Mark - 20; mark <= lastMark.Mark; mark++ {
+		if !n.leased(d, p, mark) {
+			t.Fatalf("the heartbeat with mark %d gets no lease", mark)
+		}
+	}
+	d.stop()
 	n.start(d)
 	n.must(n.givesAway(d, p))
 }

@@ -1,13 +1,13 @@
 package steward
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/steward/comet"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -35,12 +35,13 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 	if len(staying) < need {
 		return fmt.Errorf("nominate: %d of the serving stewards would stay, but %d must; make the change in smaller steps", len(staying), need)
 	}
-	request := &wire.AskLedger{AfterReport: math.MaxUint64}
+	request, ofNewcomers := &wire.AskLedger{AfterReport: math.MaxUint64}, new(wire.AskWaiting)
 	for _, s := range next {
 		if seat := serving.Seat(s.ID); seat >= 0 {
-			s = serving[seat]
+			l.Ask(serving[seat].Contact, request, council.Timeout)
+		} else {
+			l.Ask(s.Contact, ofNewcomers, council.Timeout)
 		}
-		l.Ask(s.Contact, request, council.Timeout)
 	}
 	caughtUp, running := 0, 0
 	for until := l.Now().Add(council.Timeout); (caughtUp < need || running < next.Quorum()) && l.Waiting() > 0; {
@@ -49,7 +50,7 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 			break
 		}
 		switch stays := serving.Seat(a.From.ID) >= 0; {
-		case a.Request != request:
+		case a.Request != request && a.Request != ofNewcomers:
 		case stays && a.Err == nil && isStalled(a.Reply, v.Genesis()): // it answers, but takes no part
 		case stays && a.Err == nil:
 			caughtUp++
@@ -57,7 +58,7 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 			if !moves(serving, next, a.From.ID) || serving.Faults() == 0 && next.Faults() == 0 {
 				running++
 			}
-		case !stays && (a.Err == nil || errors.Is(a.Err, wire.ErrBusy)): // it has the key, and is waiting
+		case !stays && a.Err == nil: // it has the key, has opened its folder, and has lately found room
 			running++
 		}
 	}
@@ -74,8 +75,28 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 // watchRoom tries the disk of a newcomer, which writes nothing while it waits to be let in, so that no nomination counts on a full one.
 func (s *steward) watchRoom() {
 	for running := true; running; running = s.sleep(s.timing.Heartbeat.Std()) {
-		s.lacksRoom.Store(s.seat() < 0 && !s.replica.caughtUp.Load() && !comet.HasRoom(s.Dir))
+		if !s.isNewcomer() || comet.HasRoom(s.Dir) {
+			s.roomFound.Store(new(time.Now()))
+		} else {
+			s.roomFound.Store(nil)
+		}
 	}
+}
+
+func (s *steward) isNewcomer() bool { return s.seat() < 0 && !s.replica.caughtUp.Load() }
+
+// lacksRoom reports whether this steward is a newcomer that has not lately found room, because its disk is full or hangs.
+func (s *steward) lacksRoom() bool {
+	found := s.roomFound.Load()
+	return s.isNewcomer() && (found == nil || time.Since(*found) > s.timing.Heartbeat.Std()+minStall)
+}
+
+// refuseForWantOfRoom is the answer of a steward that waits for room on its disk.
+func refuseForWantOfRoom(_ proof.Key, request wire.Message) wire.Message {
+	if rpc.Is[*wire.AskLedger](request) || rpc.Is[*wire.AskWaiting](request) {
+		return wire.Fail(fmt.Errorf("%w: this steward can take no part until its disk takes writes", wire.ErrFull))
+	}
+	return wire.Fail(stewardship.ErrCatchingUp)
 }
 
 // minStall is longer than a block takes on a machine that is only busy, however short the network's lease.

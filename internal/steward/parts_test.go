@@ -126,9 +126,11 @@ func TestAStewardRemembersHowFarEachStoreGot(t *testing.T) {
 		if got := m.Note(proof.Key{c.peer}, wire.StoreMark{Store: proof.StoreID{c.store}, Mark: c.mark}); got != c.want {
 			t.Errorf("heartbeat %d is told %d, want %d", i, got, c.want)
 		}
-		if err := saveMarks(dir, m); err != nil {
+		files := markFiles{dir: dir}
+		if err := files.save(m); err != nil {
 			t.Fatal(err)
 		}
+		files.close()
 	}
 }
 
@@ -228,19 +230,4 @@ func TestASaveOfMarksThatHangsCountsAsFailed(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestMarksOutlastACrashWhileTheirFilesChangePlaces(t *testing.T) {
-	dir, peer := t.TempDir(), proof.Key{1}
-	for mark := uint64(1); mark < 4; mark++ {
-		marks := loadMarks(dir)
-		if saved := marks.Note(peer, wire.StoreMark{}); saved != mark-1 {
-			t.Fatalf("the mark is %d, and not %d", saved, mark-1)
-		}
-		marks.Note(peer, wire.StoreMark{Mark: mark})
-		err := marks.Save(func(file []byte) error { return swapMarks(dir, file) })
-		if err := errors.Join(err, os.Rename(marksPath(dir), formerMarksPath(dir))); err != nil {
-			t.Fatal(err)
-		}
-	}
 }

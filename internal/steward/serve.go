@@ -23,6 +23,18 @@ var (
 
 // Handle implements rpc.Handler.
 func (s *steward) Handle(from proof.Key, request wire.Message) wire.Message {
+	later := make(chan wire.Message, 1)
+	if reply := s.HandleSoon(from, request, func(reply wire.Message) { later <- reply }); reply != nil {
+		return reply
+	}
+	return <-later
+}
+
+// HandleSoon implements rpc.SoonHandler.
+func (s *steward) HandleSoon(from proof.Key, request wire.Message, later func(wire.Message)) wire.Message {
+	if (rpc.Is[*wire.AskLedger](request) || rpc.Is[*wire.AskWaiting](request)) && s.lacksRoom() {
+		return refuseForWantOfRoom(from, request)
+	}
 	if reply := s.engine.Handle(from, request); reply != nil {
 		return reply
 	}
@@ -33,6 +45,9 @@ func (s *steward) Handle(from proof.Key, request wire.Message) wire.Message {
 			s.counters.Count(flow.OverRate)
 		}
 		return wire.Fail(err)
+	}
+	if lease, ok := reply.(*wire.Lease); ok {
+		return s.afterMark(from, lease, later)
 	}
 	return reply
 }
@@ -49,9 +64,7 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		s.hearWitness(from, m.Witnessed)
 		s.peerClocks.note(from, m.Clock)
 	case *wire.AskLedger:
-		if s.compare(m.Equivocation); s.lacksRoom.Load() {
-			return nil, fmt.Errorf("%w: this steward could not join a council", wire.ErrFull)
-		}
+		s.compare(m.Equivocation)
 	}
 	restores := s.replica.restores.Load()
 	if !s.replica.caughtUp.Load() {

@@ -4,7 +4,7 @@
 // what touches the world: it answers peers from memory, watches for silence,
 // gathers signatures on epochs, folds stamps, and audits the accused.
 //
-// Its folder holds the files identity.key, genesis.json, epochs, marks, marks.spare and witnessed, and the folders
+// Its folder holds the files identity.key, genesis.json, epochs, marks, marks.log and witnessed, and the folders
 // consensus and epoch log. While the other stewards have the ledger, only the key is irreplaceable:
 // the rest comes from those stewards.
 package steward
@@ -84,7 +84,7 @@ type steward struct {
 	endorser    *endorser
 	peerServer  *stewardship.Server
 	markKeeping markKeeping
-	lacksRoom   atomic.Bool // see watchRoom
+	roomFound   atomic.Pointer[time.Time] // see watchRoom
 	witness     *home.Witness
 	successions successionFile
 	testified   *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
@@ -135,6 +135,7 @@ func Run(ctx context.Context, c Config) error {
 	caller := c.WrapCaller(node)
 	s, err := open(ctx, c, identity, caller)
 	for ; comet.DiskFull(err); s, err = open(ctx, c, identity, caller) {
+		node.Serve(rpc.HandlerFunc(refuseForWantOfRoom))
 		if comet.AwaitRoom(ctx, c.Dir, c.Log); ctx.Err() != nil {
 			return nil
 		}
@@ -163,6 +164,7 @@ func Run(ctx context.Context, c Config) error {
 	stop()
 	tasks.Wait()
 	s.recalls.Wait()
+	s.markKeeping.files.close()
 	return err
 }
 
@@ -181,6 +183,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		bridgers:    flow.NewRateLimit(timing.Stamp.Std()/2, 4),
 		markListers: flow.NewRateLimit(timing.Heartbeat.Std()/16, 256), // a burst is enough for all the pages twice
 		epochLog:    epochlog.Dir(filepath.Join(c.Dir, "annals")),
+		markKeeping: markKeeping{files: markFiles{dir: c.Dir}, wake: make(chan struct{}, 1)},
 		seated:      make(chan seating, 64),
 	}
 	s.successions.dir, s.successions.verifier = c.Dir, s.verifier

@@ -36,6 +36,8 @@ type job struct {
 	finish func(reply wire.Message) (length int)
 	// after, if set, follows finish once the job has given up its turn. It may block.
 	after func()
+	// putOff says that the handler sends the reply later, and that only it may now look at after.
+	putOff bool
 }
 
 // A scheduler starts jobs in the order of a fair queue, as processors come free.
@@ -125,8 +127,8 @@ func (s *scheduler) next() {
 	s.mu.Lock()
 	s.queue.Done(it, sent)
 	s.callAndUnlock()
-	if after := it.Work.after; after != nil {
-		after()
+	if j := it.Work; !j.putOff && j.after != nil {
+		j.after()
 	}
 }
 
@@ -146,7 +148,25 @@ func (s *scheduler) serve(j *job, warned bool, now time.Time) (sent int) {
 		n.counters.Count(flow.QueueWarning)
 	}
 	j.redundant = j.class == wire.Write && n.redundant != nil && n.handler.Load() != nil && n.redundant(j.request)
+	if h := n.soonHandler(j); h != nil {
+		reply := h.HandleSoon(j.from, j.request, func(reply wire.Message) {
+			s.finish(j, n.uplink.afford(j, reply))
+			s.followUp(j)
+		})
+		if j.putOff = reply == nil; j.putOff {
+			return 0
+		}
+		return s.finish(j, n.uplink.afford(j, reply))
+	}
 	return s.finish(j, n.uplink.afford(j, n.handle(j.from, j.class, j.request, j.err, warned)))
+}
+
+// soonHandler returns the node's handler if the job is a heartbeat, and the handler may put its reply off.
+func (n *Node) soonHandler(j *job) (soon rpc.SoonHandler) {
+	if h := n.handler.Load(); h != nil && j.err == nil && j.class == wire.Control && rpc.Is[*wire.Heartbeat](j.request) {
+		soon, _ = (*h).(rpc.SoonHandler)
+	}
+	return soon
 }
 
 func (s *scheduler) finish(j *job, reply wire.Message) (sent int) {

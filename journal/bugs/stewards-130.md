@@ -1,6 +1,6 @@
 # stewards-130: Stewards with full disks went on leasing and saved no marks, so old backups passed after their restart
 
-Status: fixed.
+Status: fixed. The spare file, and its tests, have since given way to the log of [stewards-135](stewards-135.md).
 
 **Found by.** A tester of the operator's tools, on the real programs.
 

@@ -1,6 +1,6 @@
 # stewards-132: A steward held no room for the marks until one had changed
 
-Status: fixed. It is what [stewards-130](stewards-130.md) had left.
+Status: fixed. It is what [stewards-130](stewards-130.md) had left. The spare file, and its tests, have since given way to the log of [stewards-135](stewards-135.md).
 
 **Found by.** The tester who attacked that fix, on the real programs.
 

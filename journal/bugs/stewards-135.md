@@ -1,6 +1,6 @@
 # stewards-135: Stewards whose disks take no writes can forget the last two leases' marks, so a recent backup passes
 
-Status: open. It is what [stewards-130](stewards-130.md) has left. It can be narrowed, but not closed.
+Status: fixed. It is what [stewards-130](stewards-130.md) had left.
 
 **Found by.** The developer who fixed stewards-130.
 
@@ -8,10 +8,8 @@ Status: open. It is what [stewards-130](stewards-130.md) has left. It can be nar
 
 **Cause.** Marks follow the writes that they stand for, and a lease that was granted before the disk failed cannot be taken back. A steward learns of the failure at its next save, up to a lease later, and its last lease runs for one more.
 
-**Fix.** What was tried is stewards-130, which holds room for the marks and stops leases when a save fails. To save before every lease would halve what is left, and would put the stewards' disks in the way of every heartbeat. It was not built. The lease that is running would remain.
+**Fix.** A steward grants a lease only once the mark in that heartbeat is durable. It appends the marks to a log, and [syncs them in groups](../backups.md#no-lease-outlives-its-mark). The spare file and the timer are gone.
 
-**Cost.** None.
+**Cost.** A lease for a peer that is being written to comes a sync later. A steward on a full disk grants none, where the spare file let it go on. What a peer writes during its last lease is still beyond its mark.
 
-**Test.** `TestAStewardThatCouldNotSaveMarksGivesABackupAwayAfterItsRestart` in `internal/steward` is marked.
-
-**Meanwhile.** It takes the disks of all the stewards that heard a peer failing, those stewards restarting before they can save, and that peer coming back from a backup made in the last 40 seconds of writing, or two minutes if the disks hung; a read is stale only if that happens to three members of a cohort, so mend a steward's disk before you restart it.
+**Test.** `TestAStewardThatCouldNotSaveMarksGivesABackupAwayAfterItsRestart`, `TestAStewardThatIsKilledJustAfterALeaseHasItsMark` and `TestAStewardWithAFullDiskGrantsNoLeaseWhoseMarkIsNotSaved` in `internal/steward`.

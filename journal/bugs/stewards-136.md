@@ -1,6 +1,6 @@
 # stewards-136: `nominate` counts on a newcomer that was started on a full disk, or whose disk hangs
 
-Status: open. It is what [stewards-134](stewards-134.md) has left. No fix has been tried.
+Status: fixed. It is what [stewards-134](stewards-134.md) had left.
 
 **Found by.** The tester who attacked that fix, on the real programs.
 
@@ -8,10 +8,8 @@ Status: open. It is what [stewards-134](stewards-134.md) has left. No fix has be
 
 **Cause.** Such a steward waits for room before it serves, and its transport meanwhile says that it is busy, as a newcomer does that is ready. On a disk that hangs, its probe never returns.
 
-**Fix.** None yet. `nominate` would have to count only a newcomer that says that it has lately found room.
+**Fix.** `nominate` no longer counts a refusal as a sign of life. It asks a newcomer what it waits for, which one answers only if it has opened its folder and has found room within the last few seconds.
 
 **Cost.** None.
 
-**Test.** `TestANewcomerThatIsStartedOnAFullDiskSaysSo` in `internal/steward` is marked.
-
-**Meanwhile.** If the new council needs that newcomer for a quorum, writes stop until its disk is mended; read its log before the vote.
+**Test.** `TestANewcomerThatIsStartedOnAFullDiskSaysSo` and `TestNominateCountsNoNewcomerThatOnlySaysThatItIsBusy` in `internal/steward`. No test has a disk that hangs.

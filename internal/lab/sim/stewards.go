@@ -74,12 +74,8 @@ func (s *steward) start() {
 	})
 }
 
-func (s *steward) saveMarks() {
-	_ = s.peerServer.Marks.Save(func(file []byte) error {
-		s.marks = file
-		return nil
-	})
-}
+// saveMarks is called far less often than a real steward saves them, as if its disk lost writes that it had synced.
+func (s *steward) saveMarks() { s.marks = s.peerServer.Marks.File() }
 
 // crash loses whom it has heard, the leases that it has granted, and the latest marks.
 func (s *steward) crash() {

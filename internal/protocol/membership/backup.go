@@ -158,7 +158,7 @@ func (a *Agent) recheckStore(b *beat) bool {
 		return true
 	}
 	err := s.Disown()
-	a.Log.Warn("the stewards know of a later state of this peer's store, so its machine has gone back in time", "err", err)
+	a.Log.Warn("the stewards know of a later state of this peer's store, or of another store; its machine may have gone back in time", "err", err)
 	return err == nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/recent"
@@ -24,10 +23,12 @@ var (
 // Marks are how far each peer's store had got, by which a peer can tell that it is a backup. The marks that
 // matter are of peers that are down, and cannot say them again. So they are saved, and passed on by a [Recall].
 type Marks struct {
-	mu      sync.Mutex // held from looking at a mark until it is replaced
-	byPeer  *recent.Map[proof.Key, wire.PeerMark]
-	unsaved atomic.Bool
-	saving  sync.Mutex
+	mu     sync.Mutex // held from looking at a mark until it is replaced
+	byPeer *recent.Map[proof.Key, wire.PeerMark]
+
+	next, saving batch // what the next save is for, and the one that is under way
+	held         int   // how many wait in the two
+	closed       bool
 }
 
 type markList []wire.PeerMark
@@ -53,7 +54,7 @@ func CheckMarks(file []byte) error {
 
 // LoadMarks does without a file that it cannot read: the other stewards have the marks too.
 func LoadMarks(file []byte) *Marks {
-	m := &Marks{byPeer: recent.New[proof.Key, wire.PeerMark](maxMarks)}
+	m := &Marks{byPeer: recent.New[proof.Key, wire.PeerMark](maxMarks), next: newBatch()}
 	var saved markList
 	if bare := new(bareMarkList); bareMarksFormat.Decode(file, bare) == nil {
 		saved = markList(*bare)
@@ -81,8 +82,7 @@ func (m *Marks) NoteSigned(peer proof.Key, heard wire.StoreMark, signed proof.Si
 		return last.Mark, new(last.Signed)
 	}
 	if now := (wire.PeerMark{Peer: peer, StoreMark: heard, Signed: signed}); now != last {
-		m.byPeer.Put(peer, now)
-		m.unsaved.Store(true)
+		m.put(now)
 	}
 	return heard.Mark, nil
 }
@@ -101,19 +101,4 @@ func (m *Marks) List(request *wire.ListMarks) *wire.Marks {
 	slices.SortFunc(rest, func(x, y wire.PeerMark) int { return x.Peer.Compare(y.Peer) })
 	page, _ := Page(rest, wire.MaxMarks)
 	return &wire.Marks{Marks: page}
-}
-
-// Save hands write the file that [LoadMarks] reads, if anything has changed since that last succeeded.
-func (m *Marks) Save(write func(file []byte) error) error {
-	m.saving.Lock()
-	defer m.saving.Unlock()
-	if !m.unsaved.Swap(false) {
-		return nil
-	}
-	all := markList(m.byPeer.Values(math.MaxInt))
-	err := write(marksFormat.Encode(&all))
-	if err != nil {
-		m.unsaved.Store(true)
-	}
-	return err
 }

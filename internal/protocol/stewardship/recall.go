@@ -83,8 +83,7 @@ func (r *Recall) offer(from proof.Key, mark wire.PeerMark) {
 		s.Marks.mu.Lock()
 		defer s.Marks.mu.Unlock()
 		if wanted(l) { // a heartbeat or a block may have come between
-			s.Marks.byPeer.Put(mark.Peer, mark)
-			s.Marks.unsaved.Store(true)
+			s.Marks.put(mark)
 		}
 	})
 }

@@ -126,8 +126,7 @@ func TestAFileOfMarksKeepsTheSignaturesAndAnEarlierOneStillOpens(t *testing.T) {
 		t.Errorf("a file of version 1 does not open: %v", err)
 	}
 	m.NoteSigned(mark.Peer, mark.StoreMark, mark.Signed)
-	var file []byte
-	_ = m.Save(func(saved []byte) error { file = saved; return nil })
+	file := m.File()
 	if reached, by := LoadMarks(file).NoteSigned(mark.Peer, backup, proof.Signature{}); reached != mark.Mark || *by != mark.Signed {
 		t.Errorf("after a restart the mark is %d, signed %v", reached, by)
 	}

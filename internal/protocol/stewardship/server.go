@@ -56,7 +56,7 @@ func New(c Config) *Server {
 	return &Server{Config: c, genesis: g, timing: &g.Timing, leases: newLeaseBook(&g.Timing, c.Now())}
 }
 
-// Answer answers a request. The steward must have caught up.
+// Answer answers a request. The steward must have caught up, and must [Marks.Hold] a reply that grants a lease.
 func (s *Server) Answer(from proof.Key, request wire.Message) (wire.Message, error) {
 	switch m := request.(type) {
 	case *wire.Heartbeat:

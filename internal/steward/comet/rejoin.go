@@ -350,6 +350,13 @@ func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 			return err
 		}
 		reports, _ := e.poll(l, false)
+		// Another that sits out may be starting consensus again just now, and is not to be called missing.
+		for tries := 1; tries < patientTries && e.abstainsUpTo.Load() == e.Height()+1 && len(e.missing(reports)) > 0; tries++ {
+			if err := rpc.Sleep(l, e.proposeTimeout()/4); err != nil {
+				return err
+			}
+			reports, _ = e.pollWithin(l, false, true)
+		}
 		silent = node.dropSilent(reports, silent)
 		e.standing.wait(wire.NoWait, nil)
 		if e.Height() != before {

@@ -511,6 +511,8 @@ func TestAStewardVotesAgainOnlyIfNoDecisionCanBeHiddenFromIt(t *testing.T) {
 	}
 	locked, free, early := holding(1, cstypes.RoundStepPrecommit, 1), holding(2, cstypes.RoundStepPrevote, -1), holding(1, cstypes.RoundStepPrevote, -1)
 	unaware := report{Progress: &wire.Progress{Voting: true, Lock: lockAfter(&cstypes.RoundState{Height: 7, Round: 1, Step: cstypes.RoundStepPrevote, LockedRound: -1}, nil)}}
+	e.stuckAt = 7
+	alike := report{Progress: &wire.Progress{SitsOut: true, Forgot: 7}}
 	forgetful, starting := report{Progress: &wire.Progress{SitsOut: true}}, report{Progress: new(wire.Progress)}
 	for name, c := range map[string]struct {
 		reports []report
@@ -524,7 +526,10 @@ func TestAStewardVotesAgainOnlyIfNoDecisionCanBeHiddenFromIt(t *testing.T) {
 		"one has not seen the vote, and may yet lock": {[]report{free, free, unaware}, false},
 		"two have forgotten, and one does not answer": {[]report{free, forgetful}, false},
 		"one has yet to read its own lock":            {[]report{free, free, starting}, false},
-		"the only one that remembers may be lying":    {[]report{free, forgetful, forgetful}, false},
+		"one more has forgotten this very block":      {[]report{locked, free, alike}, false},
+		"three have, so no rule could stop a liar":    {[]report{locked, alike, alike}, true},
+		"three have, and the fourth does not answer":  {[]report{alike, alike}, false},
+		"two lag, and the third may be lying":         {[]report{free, forgetful, forgetful}, false},
 	} {
 		if got := e.mayResume(c.reports); got != c.want {
 			t.Errorf("%s: voting again is %v", name, got)
@@ -1079,7 +1084,7 @@ func TestATornEndCostsNoLockThoughAnOldPartOfTheLogIsDamaged(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, i := range []int{other, away, seat} {
-		q.start(i, Config{Dir: q.engines[i].Load().Dir})
+		q.start(i, Config{Dir: q.engines[i].Load().Dir, Without: q.ids(proposer)})
 	}
 	q.await(seat, func(*Engine) bool { return true })
 	q.stop[seat]()
@@ -1204,9 +1209,9 @@ func restartWithALock(t *testing.T, alter func(log string, last int64), ready fu
 	q.await(seat, func(*Engine) bool { return q.roundState(seat).LockedBlock != nil })
 	q.stop[seat]()
 	q.stop[other]()
-	q.start(other, Config{Dir: q.engines[other].Load().Dir})
-	q.start(away, Config{Dir: q.engines[away].Load().Dir})
-	q.start(seat, Config{Dir: c.Dir})
+	for _, i := range []int{other, away, seat} {
+		q.start(i, Config{Dir: q.engines[i].Load().Dir, Without: q.ids(proposer)})
+	}
 	q.await(seat, func(*Engine) bool { return true })
 	if _, err := os.Stat(filepath.Join(c.Dir, orphanFile)); err == nil {
 		t.Errorf("no disk was damaged, and it has lost its lock:%v", q)

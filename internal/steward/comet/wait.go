@@ -67,7 +67,11 @@ func (e *Engine) isCold(reports []report) bool {
 
 // unanswered returns the other stewards from whom there is no report.
 func (e *Engine) unanswered(reports []report) (ids []proof.Key) {
-	for _, s := range e.colleagues() {
+	others := e.colleagues()
+	if len(reports) == len(others) {
+		return nil
+	}
+	for _, s := range others {
 		if !slices.ContainsFunc(reports, func(r report) bool { return r.from.ID == s.ID }) {
 			ids = append(ids, s.ID)
 		}

@@ -175,6 +175,7 @@ func TestThreeBackupsWaitForTheFourthSteward(t *testing.T) {
 	q.awaitWait(1, wire.WaitForAll, 0)
 	q.shown.Store(signedVote(q.net, 1, cmtproto.PrevoteType, end+1, 0))
 	q.start(0, Config{Dir: q.engines[0].Load().Dir})
+	q.deliver(0, q.shown.Load())
 	q.goOnOnlyAfter(backedUp, end)
 }
 
@@ -208,7 +209,7 @@ func TestRestoredStewardsDoNotVoteAgainOnTheBlocksAfterTheLastEpoch(t *testing.T
 	q.goOnOnlyAfter(backedUp, end)
 }
 
-// One of the three that were restored is dead.
+// One of the three that were restored is dead. The one with the whole ledger holds a vote on the next block that another has forgotten.
 func TestRestoredStewardsGoOnWithOneThatHasTheWholeLedger(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
@@ -218,6 +219,7 @@ func TestRestoredStewardsGoOnWithOneThatHasTheWholeLedger(t *testing.T) {
 	for seat := range 3 {
 		q.start(seat, Config{Dir: backups[seat], Without: q.ids(3)})
 	}
+	q.deliver(0, q.shown.Load())
 	if q.sync(0, time.Minute) != nil {
 		t.Errorf("no block is agreed:%v", q)
 	}

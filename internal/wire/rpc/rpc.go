@@ -26,6 +26,13 @@ type Handler interface {
 	Handle(from proof.Key, request wire.Message) wire.Message
 }
 
+// A SoonHandler can answer a wire.Heartbeat after it has returned, so that no goroutine waits for each while a disk syncs.
+type SoonHandler interface {
+	Handler
+	// HandleSoon returns the reply, or else nil, and then calls later with it, once and from any goroutine. Later does not block.
+	HandleSoon(from proof.Key, request wire.Message, later func(wire.Message)) wire.Message
+}
+
 // HandlerFunc makes a Handler of a function.
 type HandlerFunc func(from proof.Key, request wire.Message) wire.Message
 
