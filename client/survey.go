@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"time"
 
@@ -25,6 +26,8 @@ type (
 	// Status is a network's Epoch, its Peers, and the Backlog of repair with the Seconds that it should take.
 	// Its State sums all that up, and its Reasons say why in sentences.
 	Status = survey.Status
+	// A Release is the Stewards and Peers that run one program, and the highest level that it Supports.
+	Release = survey.Release
 	// A State is a network's health in one word.
 	State = survey.State
 )
@@ -51,7 +54,9 @@ type Locator struct {
 
 // Locator returns a new one.
 func (c *Client) Locator() *Locator {
-	return &Locator{c, survey.Finder{Surveyor: c.network.surveyor()}}
+	l := &Locator{c, survey.Finder{Surveyor: c.network.surveyor()}}
+	rand.Read(l.finder.Secret[:])
+	return l
 }
 
 // Where is [Client.Where] with options.
