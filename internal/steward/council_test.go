@@ -59,7 +59,7 @@ func TestAQuorumThatRestartsAfterAChangeOfCouncilGoesOn(t *testing.T) {
 	founders[2].stop()
 	founders[3].stop()
 	log := founders[2].transcribe()
-	founders[2].config.Without, founders[3].config.Without = []proof.Key{founders[1].ID}, []proof.Key{founders[1].ID} // not the retired one
+	n.doWithout(founders[1]) // the retired one needs no excuse
 	n.launch(founders[2], founders[3])
 	n.eventually("come back", func() error {
 		if _, err := call[*wire.Ledger](n.client, founders[2], new(wire.AskLedger)); err != nil {

@@ -149,6 +149,15 @@ func (n *network) start(stewards ...*daemon) {
 	}
 }
 
+// doWithout tells all the other stewards not to wait for one when they next start.
+func (n *network) doWithout(off *daemon) {
+	for _, d := range n.stewards {
+		if d != off {
+			d.config.Without = []proof.Key{off.ID}
+		}
+	}
+}
+
 // wipe leaves a stopped steward only its identity.
 func (n *network) wipe(d *daemon) {
 	n.must(errors.Join(os.RemoveAll(filepath.Join(d.config.Dir, "consensus")), os.Remove(filepath.Join(d.config.Dir, "epochs"))))

@@ -112,6 +112,7 @@ func TestThreeStewardsReplaceADeadPeerAndEndItsLease(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	live := n.stewards[:3]
+	n.doWithout(n.stewards[3])
 	n.start(live...)
 	peers := n.join(live[0], 5)
 	old := n.route(live[0]).Charter
@@ -294,6 +295,7 @@ func TestLedgerSurvivesAllStewardsStoppingAndBlamesNoPeer(t *testing.T) {
 		d.stop()
 	}
 
+	n.doWithout(n.stewards[3])
 	n.launch(n.stewards[:2]...)
 	time.Sleep(n.genesis.Timing.Silence.Std())
 	if _, err := call[*wire.Lease](p, n.stewards[0], p.heartbeat()); err == nil {
