@@ -47,7 +47,7 @@ func (f hostFlag) server(addr string) gateway.Server {
 
 // nodeFlags are what peers and stewards have in common.
 type nodeFlags struct {
-	Listen []string `default:"0.0.0.0:4640" placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640)."`
+	Listen []string `placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640)."`
 	// Announce spares a peer from finding out where it can be reached, and from relays and port mapping. That gain was not
 	// measured. It is off because most volunteers are behind a home router, and a peer finds its address by itself. Give it if your
 	// public address is fixed. See journal/nat.md.
@@ -55,7 +55,7 @@ type nodeFlags struct {
 	// Metrics gives the figures for alerts, and a peer's dashboard. The gain was not measured. It is off because the listener has
 	// no password, and each look at the dashboard costs the network a little. Give it a loopback address when somebody watches the
 	// node, as the units in contrib/systemd do. See journal/dashboard.md, which covers the dashboard's cost and not this flag.
-	Metrics  string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
+	Metrics  *string    `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
 	LogLevel slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error."`
 	hostFlag
 }
@@ -64,22 +64,30 @@ type nodeFlags struct {
 type node struct {
 	dir              string
 	genesis          *proof.Genesis
-	listen, announce []string
+	reach            home.Reach
+	listen, announce []string // those of reach, as multiaddrs
 	log              *slog.Logger
 	metrics          *prometheus.Registry
 	web              *http.ServeMux // what --metrics serves; nil without it
 }
 
-// run calls daemon with the home locked and the metrics served.
-func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error) (err error) {
+// run calls daemon with the home locked and the metrics served, as reach says for that home.
+func (f *nodeFlags) run(ctx context.Context, g *globals, reach func(dir string) (home.Reach, error), daemon func(node) error) (err error) {
 	if g.Home == "" {
 		return badInput("a node needs a folder of its own: give --home")
 	}
 	n := node{log: g.logger(f.LogLevel), metrics: newRegistry()}
-	if n.listen, err = multiaddrs(f.Listen); err != nil {
+	if n.reach, err = reach(g.Home); err != nil {
 		return err
 	}
-	if n.announce, err = multiaddrs(f.Announce); err != nil {
+	listen := n.reach.Listen
+	if len(listen) == 0 {
+		listen = []string{defaultListen}
+	}
+	if n.listen, err = multiaddrs(listen); err != nil {
+		return err
+	}
+	if n.announce, err = multiaddrs(n.reach.Announce); err != nil {
 		return err
 	}
 	if n.dir, n.genesis, err = g.openHome(); err != nil {
@@ -91,15 +99,15 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, daemon func(node) error
 	}
 	defer lock.Close()
 	headroom.Keep()
-	if f.Metrics != "" {
-		l, err := net.Listen("tcp", f.Metrics)
+	if n.reach.Metrics != "" {
+		l, err := net.Listen("tcp", n.reach.Metrics)
 		if err != nil {
 			return err
 		}
 		n.web = http.NewServeMux()
 		n.web.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
 		n.log.Info("serving metrics", "url", "http://"+l.Addr().String()+"/metrics")
-		go f.server(f.Metrics).Serve(ctx, l, n.web)
+		go hostFlag{n.reach.AllowHost}.server(n.reach.Metrics).Serve(ctx, l, n.web)
 	}
 	if err = daemon(n); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
@@ -112,21 +120,30 @@ type stewardCommand struct {
 	Consensus string `default:"0.0.0.0:4641" placeholder:"HOST:PORT" help:"Where to listen for other stewards (default: 0.0.0.0:4641)."`
 	// Found lets a key that was made elsewhere found a ledger. The gain was not measured. It is off because stewards that had lost
 	// their folders would begin a second history with it, and sign old epoch numbers again. Give it at such a key's very first
-	// start, and never leave it in a service file; docs/operating.md has the one other case. See journal/one-history.md.
+	// start, and never leave it in a service file. See journal/one-history.md.
 	Found bool `help:"Declare that this network has never run, if the key was not made in this home. Never use it to restart."`
+	// Without lets the ledger go on after a start at which a steward is missing. It is off because those who have started may all
+	// be backups, and the missing one alone may have the newest blocks. Give it when that one is off for good, and never leave it in
+	// a service file. See journal/one-history.md.
+	Without []proof.Key `placeholder:"ID" help:"Do not wait for this steward, which is off for good. Whatever only it has of the ledger is lost. Repeat for each."`
 }
 
 func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
-	return cmd.run(ctx, g, func(n node) error {
+	asGiven := func(string) (home.Reach, error) { return cmd.over(home.Reach{}), nil }
+	return cmd.run(ctx, g, asGiven, func(n node) error {
 		if cmd.Found {
 			if err := home.MarkUnused(n.dir); err != nil {
 				return err
 			}
 		}
-		return steward.Run(ctx, steward.Config{
+		err := steward.Run(ctx, steward.Config{
 			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce,
-			ConsensusListen: cmd.Consensus, Log: n.log, Metrics: n.metrics,
+			ConsensusListen: cmd.Consensus, Without: cmd.Without, Log: n.log, Metrics: n.metrics,
 		})
+		if errors.Is(err, steward.ErrWithout) {
+			return badInput("%w", err)
+		}
+		return err
 	})
 }
 
@@ -154,9 +171,6 @@ func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error
 	if cmd.TLSCert != "" {
 		if cmd.tls, err = gateway.LoadTLS(cmd.TLSCert, cmd.TLSKey); err != nil {
 			return badInput("--tls-cert and --tls-key: %w", err)
-		}
-		if cert, _ := cmd.tls.GetCertificate(nil); cert.Leaf != nil {
-			cmd.AllowHost = append(cmd.AllowHost, cert.Leaf.DNSNames...)
 		}
 	}
 	dir, _, err := g.openHome()
@@ -219,7 +233,7 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	server := cmd.server(cmd.Listen)
 	server.TLS, server.PerAddress, server.Metrics = cmd.tls, cmd.PerAddress, metrics
 	shelf, pages := cmd.shelf(new(shown.Collection())), http.NewServeMux()
-	pages.Handle(room.Path, room.Handler(c.Network().Genesis, shelf))
+	room.Register(pages, c.Network().Genesis, shelf)
 	pages.Handle("/", dashboard.New(ctx, dashboard.Config{Client: shown, Shelf: shelf, Timeout: timeout, Metrics: metrics}))
 	var exploring sync.WaitGroup
 	defer exploring.Wait()
