@@ -174,7 +174,7 @@ Two builds that seat differently would find out only at the first block on which
 | **in a field of the genesis that only stewards look at** | Chosen. It is in the network's id, so they cannot differ on it, and the refusal comes before anything is opened. |
 
 A test pins the hash that one random history ends at, so that a change of rules is unlikely to pass unnoticed.
-A later program must keep the old rules to serve an old network, or bring a transaction that switches at an agreed block. Neither is built, so version 4 refuses the networks of version 3, whose owners must move their collections.
+A later program must keep the old rules to serve an old network, or bring a transaction that switches at an agreed block. From version 4 on it does both, and the versions are [levels](levels.md). It refuses the networks of version 3, whose owners must move their collections.
 
 ## Full size
 

@@ -73,7 +73,7 @@ has grown, anywhere in its store, by enough to have crossed the limit. An honest
 
 ## What is left
 
-- A collection without a quota has no limit in a cohort either, and each collection of one owner has its own 64 MiB.
+- A collection without a quota has no limit in a cohort either. `invite` once made those by default; now it requires a quota, and stewards can vote one onto a collection that has none. They cannot lower one, since an owner has planned on it. Also, each collection of one owner has its own 64 MiB.
 - A new member inherits superseded proposals only after its term has opened, so [until then it does not know their weight](bugs/store-15.md).
 - A collection overshoots by what it can write before it is counted.
 - A writer who aims at the cohorts that the census trims can hide their limits from it: 32 of them at 40,000 peers, which is about 2 GB and a thousandth of its quota (calculated).

@@ -214,6 +214,9 @@ func TestUpResumesAReleasedNetworkAndRaisesIt(t *testing.T) {
 	if before.Network == "" || after != before || n.Collection != collection {
 		t.Errorf("the network %v with the collection %s has become %v with %s", before, collection, after, n.Collection)
 	}
+	for _, user := range []string{"colleague", "dismissed", "neighbour"} { // every port has moved
+		n.user(user).exits(done, "key", "--genesis", n.Genesis)
+	}
 	var l levels
 	must(t, s.exits(done, "status", "--json").decode(&l))
 	if l.Level <= 4 || len(l.supporting(l.Level)) != len(n.Nodes) {

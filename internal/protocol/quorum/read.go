@@ -52,7 +52,7 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 	if err := r.heed(wire.Read); err != nil {
 		return Reading{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	for attempt := 0; ; attempt++ {
+	for attempt, began := 0, link.Now(); ; attempt++ {
 		if r.gather(); r.route == noRoute {
 			if err := r.settle(); err != nil {
 				return Reading{}, err
@@ -79,6 +79,9 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		if !final && attempt == fallbackAttempt && r.fallBack() {
 			reading, final, err = r.conclude()
 		}
+		if err == nil && r.isUnconfirmedTombstone(reading) && link.Now().Sub(began) < tombstonePatience {
+			final = false
+		}
 		if final && err == nil {
 			r.served(wire.Read)
 		}
@@ -91,6 +94,15 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		}
 		r.relocate()
 	}
+}
+
+// tombstonePatience outlasts the handover that follows a member's orderly restart. It is
+// no longer, because with the stewards down no term opens, and every read of a deleted block waits it out.
+const tombstonePatience = 2 * time.Second
+
+// isUnconfirmedTombstone reports whether a reading is of no use to its caller for now: there are no bytes to return, and "absent" has to be confirmed.
+func (r *read) isUnconfirmedTombstone(reading Reading) bool {
+	return reading.Proof().Proposal.Deleted && r.Revision.IsZero() && !r.AnyHolder && !r.confirmed()
 }
 
 // A read schedules the questions of one Read. It gives the answers to its tally, which alone decides the result.

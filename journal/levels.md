@@ -1,0 +1,51 @@
+# Levels: new rules under one genesis
+
+**What ships.** The ledger's state has a level, which begins at the genesis's `rules`. A motion raises it by one from a named epoch. Heartbeats say what a peer supports, and leases say what is in force.
+[The guide](../docs/upgrading.md) has the steps, and the rules for changing a message, a store or the ledger.
+
+## The problem
+
+The version of the rules was inside the genesis's hash, so new rules meant a new network and a `move`. From `b1b6fac` to `7df0df12` that doubled the disk, renumbered every revision, and stranded the collections of absent owners.
+It was so dear that three fixes of the stewards changed the rules without raising the number.
+
+## Options
+
+None of these was a matter of speed, so none was timed.
+
+| what raises the level | verdict |
+|---|---|
+| the stewards' daemons, once all nodes support it | One volunteer on holiday holds it up for ever, and nobody can try a release and go back. |
+| a date that is built into the release | Networks upgrade at their own pace, and the ledger distrusts clocks. |
+| **a motion** | Chosen. It is the one step that cannot be undone, and motions are how people decide such things here. |
+
+| who checks that quorums remain | verdict |
+|---|---|
+| the ledger, from a level in each enrolment | It would be checked at the very block. But it needs new transactions and state at level 4, whose snapshots must not change, and a transaction for each upgrade. |
+| **the command, from what the stewards hear** | Chosen, as `nominate` does it. `status` and `up` use the same function. It is not repeated at a distant epoch, so a vote to put a raise off is always let through. |
+
+| how messages change | verdict |
+|---|---|
+| a higher `wire.Version`, with both spoken | A datagram has four bits for it, and every message would exist twice. |
+| optional fields at the end | The codec is canonical, and refuses trailing bytes. Signatures and hashes depend on that. |
+| a new code, and the old one if the other end refuses it | A server takes an unknown code for junk, and charges the sender. It would cost a round trip too. |
+| **a new code, sent once the level is in force** | Chosen. It needs nothing of the transport. |
+
+## What is easy to get wrong
+
+- **The ledger must not ask whether its program supports the level that is voted on.** A steward on the older release has to count those votes as the others do, or its hash differs before the raise. It stops only at the first block that it cannot apply.
+- **The level rises as a block begins, and not as one ends.** Checkpoints are made between blocks, so an old steward could otherwise write a snapshot of a level whose sections it does not know.
+- **A snapshot is written in the oldest format that holds it.** Stewards vouch for each other's checkpoints by their hashes, so two releases must write the same bytes.
+- **A peer that is too old is not heard.** Otherwise a service manager that keeps restarting it would keep it seated.
+
+## How it is tested
+
+- **Recorded blocks.** We tapped the ledger of `7df0df12` while its own tests ran, and kept 108 of the stories: 11,147 blocks in 1.1 MB. After every block the snapshot must hash as it did there. The replay takes 2 s.
+  It never merges cohorts, pushes findings out or forgets a peer: those stories were from 0.25 to 7 MB each. One pinned hash of a random history was not enough, since it changes with the test's helpers.
+- **A released network.** Four stewards and eight peers that `7df0df12` filled, and most of which it then lost to `kill -9`, in 0.9 MB.
+- **A next release.** The go command's `-overlay` adds four files to the product, so that no hook for the test ships.
+
+## What failed, and wrong guesses
+
+- Two copies of the fixture ran at once, one of them on the ports that it was founded on. The other's peers remembered those ports, learned of a newer epoch there, and its stewards rightly stopped voting. Every copy now moves all its ports.
+- We guessed that an orderly restart loses no call. One read in 6,452 was refused: it met a deleted block during a handover, and an unconfirmed tombstone was refused at once, where a block that never existed is waited for. Such a read now waits up to two seconds.
+- The first rule of the next release doubled quotas. The older client then took its own registration for a conflict. A rule that clients can see is a change of their messages too.
