@@ -1,6 +1,6 @@
 # store-130: After one peer had rebuilt its index, `move` was refused over a pruned revision
 
-Status: fixed. It is what [store-121](store-121.md) had left.
+Status: fixed. It is what [store-121](store-121.md) had left. [store-131](store-131.md) has since replaced this fix and its test.
 
 **Found by.** A tester of the operator's tools, on the real programs.
 

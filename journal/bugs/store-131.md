@@ -1,6 +1,6 @@
 # store-131: A peer that rebuilds its index can report the loss of a revision that an earlier release pruned
 
-Status: open. It is what [store-130](store-130.md) has left.
+Status: fixed. It was what [store-130](store-130.md) had left.
 
 **Found by.** A tester of the operator's tools, on the real programs.
 
@@ -8,11 +8,14 @@ Status: open. It is what [store-130](store-130.md) has left.
 
 **Cause.** `b1b6fac` noted a half-done prune only in the index. Without that, the log shows a proof and no bytes, exactly as it does where the bytes never came. A start on a disk with no free inodes is enough, since an index that cannot be opened for writing is rebuilt.
 
-**Fix.** What was tried is store-130, which asks the other members. It mends `move` for as long as more than f of them still know, and leaves the peer as it is.
-Where no index knows any more, nothing tells this from a real loss, so it must be reported. Where one still does, its store could copy the fact into its log when it is first opened, and prune by that after a rebuild. That was not coded. It would not help a peer whose index is already damaged or gone, every start would have to look at every block, and a store would again drop revisions with no order to show, which was the cause of [store-120](store-120.md).
+**Fix.** The store's format has a new version. The first start on an older index looks at every block once, and copies each prune that has gone further than its order into the log, as a note. A replay prunes by that note.
+The index takes the new version only afterwards, and is saved only once the log is synced, so a start that is cut short is repeated. On a full disk the store opens, and upkeep tries again every minute.
+A first start that has to rebuild the index reads what it can of the old one first, and now opens that read-only, which needs no inode.
 
-**Cost.** None.
+We had rejected this, since every start would have had to look at every block. That was true only while the format could not change.
+The first attempt, store-130, had `move` ask the other members. It left the peer's false report as it was, and is deleted.
 
-**Test.** `TestARebuildDoesNotMissTheBytesOfWhatAnEarlierReleasePruned` in `internal/storage/store` is marked.
+**Cost.** Earlier releases refuse a store that this one has opened. The note is kept for good, so such a store goes on refusing those revisions with no order to show, as it did before.
+An index that was lost before the conversion cannot be helped: nothing then tells the proof from one whose bytes are really gone, and `move` names it.
 
-**Meanwhile.** It takes a large `prune` that `b1b6fac` left half done, and nothing that you meant to keep is lost; run such a `prune` again before you upgrade, since `move` is refused over that revision if five members of a cohort have rebuilt their indexes, or fewer while others lie or are down.
+**Test.** `TestARebuildDoesNotMissTheBytesOfWhatAnEarlierReleasePruned` and those of `convert_test.go` in `internal/storage/store`. The latter use a store that `b1b6fac` half pruned and `7df0df12` went on writing, and cut the power at each write of the conversion.

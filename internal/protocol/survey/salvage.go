@@ -82,9 +82,6 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 			r.Unsaved, r.Unsure = inv.neverSaved(r), unsure
 		}
 	}
-	if inv.dropPrunedProofs(salvage.Blocks); link.Err() != nil {
-		return nil, link.Err()
-	}
 	return salvage, nil
 }
 

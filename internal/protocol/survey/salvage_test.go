@@ -1,7 +1,6 @@
 package survey_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -123,77 +122,6 @@ func TestACohortThatCannotShowItsHandoverIsToldApartAndNotWaitedFor(t *testing.T
 		salvage, err := s.Salvage(link, net.Owner.Key())
 		if err != nil || len(salvage.Unsure) != 1 || salvage.Unsure[0].Handover == emptied {
 			t.Errorf("three have new stores (%v): %+v, %v", emptied, salvage, err)
-		}
-	}
-}
-
-// A block has two revisions, and no order that prunes either. No member has a note of its handover, as after an upgrade.
-// Each letter is a member. Capitals list the revision in question:
-//
-//	B has only its proof, H has its bytes too, and S does not say which.
-//	p has pruned it, l lacks it, h has been given it since, s does not say, and x says too much.
-func TestABareProofIsLeftOutOnlyIfAnHonestMemberHasPrunedIt(t *testing.T) {
-	for _, tc := range []struct {
-		members              string
-		newest, order, stays bool
-	}{
-		{members: "Bpppppp"},
-		{members: "BBBBppp"},
-		{members: "Bppplss"},
-		{members: "Bllllll", stays: true},
-		{members: "Bppllll", stays: true},
-		{members: "Bppssxx", stays: true},
-		{members: "BBBBBpp", stays: true},
-		{members: "BHppppp", stays: true},
-		{members: "BSppppp", stays: true},
-		{members: "Bhppppp", stays: true},
-		{members: "Bpppppp", newest: true, stays: true},
-		{members: "Bpppppp", order: true, stays: true},
-	} {
-		net := prooftest.New(5, 7)
-		cohort := net.Seat(proof.Prefix{})
-		first := cohort.Propose("atlas", 2, []byte("draft"))
-		if tc.order {
-			first.KeepFrom = proof.Revision{Term: first.Revision.Term, Seq: 1}
-			first.Sign(net.Owner)
-		}
-		asked, other := cohort.Prove(first), cohort.Prove(cohort.Propose("atlas", 3, []byte("final")))
-		if tc.newest {
-			asked, other = other, asked
-		}
-		ch := cohort.Charter
-		route := &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
-		says := map[byte][]wire.Custody{
-			'B': {wire.Expects}, 'H': {wire.Has}, 'p': {wire.Pruned}, 'l': {wire.Lacks}, 'h': {wire.Has}, 'x': {wire.Pruned, wire.Pruned},
-		}
-		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-			switch request.(type) {
-			case *wire.Salvage:
-				seat := ch.Seat(to.ID)
-				page := &wire.Salvaged{Store: ch.Members[seat].Store, Seats: []wire.SeatKept{{Term: ch.Term}}, Proofs: []proof.Proof{*other}}
-				if tc.members[seat] < 'a' {
-					page.Proofs = append(page.Proofs, *asked)
-				}
-				return page, time.Millisecond
-			case *wire.Survey:
-				if custody := says[tc.members[ch.Seat(to.ID)]]; custody != nil {
-					return &wire.Surveyed{Custody: custody}, time.Millisecond
-				}
-				return nil, rpctest.Never
-			}
-			return &wire.Located{Route: route}, time.Millisecond
-		})
-		s := survey.Surveyor{Verifier: net.Verifier(), Routes: quorum.NewClient(net.Verifier(), 8, nil)}
-		_, _ = s.Routes.Learn(route)
-		salvage, err := s.Salvage(link, net.Owner.Key())
-		if err != nil || len(salvage.Blocks) != 1 {
-			t.Fatalf("%+v: %+v, %v", tc, salvage, err)
-		}
-		has := func(p *proof.Proof) bool {
-			return slices.ContainsFunc(salvage.Blocks[0], func(r *survey.Remnant) bool { return r.Ref() == p.Proposal.Ref() && !r.Unsaved })
-		}
-		if has(asked) != tc.stays || !has(other) {
-			t.Errorf("%+v: the revision in question stays (%v), and so does the other (%v)", tc, has(asked), has(other))
 		}
 	}
 }

@@ -17,7 +17,9 @@ func (s *Store) apply(r record, at seglog.Place) {
 	s.state.last = at.Meta
 }
 
-func (s *Store) pruned(ref proof.Ref) bool { return s.head(ref.Block).keepFrom.After(ref.Revision) }
+func (s *Store) pruned(ref proof.Ref) bool {
+	return s.head(ref.Block).keepFrom.After(ref.Revision) || s.halfPruned[ref.Block].After(ref.Revision)
+}
 
 // editRow changes a row that exists.
 func (s *Store) editRow(ref proof.Ref, proven bool, old, next row) {

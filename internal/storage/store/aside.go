@@ -161,19 +161,9 @@ func (s *Store) setAside(ref proof.Ref, r row) {
 	if r.charter == 0 && r.body.IsZero() {
 		return // a vote is not taken back, so nothing of it could be used
 	}
-	s.fence()
 	if note, standIn := s.asideNote(ref, r); s.commit(note, nil, 0) != nil {
 		s.change(func() { s.owe(note, standIn) })
 	}
-}
-
-// fence keeps out older releases. They do not know these notes, and would compact away what they keep.
-func (s *Store) fence() {
-	err := s.medium.Fence()
-	if err != nil && !s.writer.fenceDue {
-		s.logger.Warn("store: could not be marked as unfit for older releases, and will try again", "error", err)
-	}
-	s.writer.fenceDue = err != nil
 }
 
 func (s *Store) dropAside(ref proof.Ref) error {
@@ -220,9 +210,6 @@ func (s *Store) keepFindings(found findings) {
 	}
 	if found.lost || found.returned {
 		s.doubtPendings()
-	}
-	if len(s.aside.rows)+len(s.aside.flaws)+len(s.note(sparesNote).value) > 0 || s.doubtedTerm() > 0 {
-		s.fence()
 	}
 	if len(s.aside.rows)+len(s.aside.flaws) > 0 {
 		s.logger.Warn("store: keeps what it cannot read or use", "proposals", len(s.aside.rows), "places", len(s.aside.flaws))
@@ -397,9 +384,7 @@ type rereading struct {
 // planTending begins a pass. It fails with errUnread if a sector that a replay had to do without can now be read.
 // Each such rebuild doubles the wait for the next, or a disk that fails at random would never get out of them.
 func (s *Store) planTending(now time.Time) error {
-	if s.writer.fenceDue {
-		s.fence()
-	}
+	s.retryConversion()
 	unread := slices.DeleteFunc(slices.Clone(s.aside.flaws), func(flaw seglog.Extent) bool { return flaw.Length == 0 })
 	if len(unread) == 0 {
 		s.rereading = rereading{}

@@ -538,7 +538,7 @@ func TestAnOlderReleaseRefusesAStoreThatHasSetSomethingAside(t *testing.T) {
 		}
 		c := w.commit("atlas", 1, 5000)
 		check(r.write(c))
-		equal(t, "whether a sound store is refused", refused(), false)
+		equal(t, "whether a sound store is refused", refused(), true)
 		r.corrupt(c.data)
 		find(r, c)
 		equal(t, "whether it is refused once damage is found "+name, refused(), true)

@@ -18,7 +18,7 @@ func (s *Store) PruneWithoutOrder(block proof.BlockID, reached proof.Revision) e
 	return s.update(func() error {
 		s.change(func() {
 			h := *s.head(block)
-			h.keepFrom = reached
+			h.keepFrom, s.state.unconverted = reached, true
 			for _, ref := range s.refs(revisionSpace.below(block, reached), func(row) bool { return true }) {
 				s.setRevision(&h, ref, s.row(revisionSpace, ref), row{})
 			}

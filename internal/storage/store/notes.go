@@ -120,4 +120,5 @@ func (r *noteRecord) apply(s *Store, at seglog.Place) {
 		s.readLost(value)
 	}
 	s.readAside(r.key, value)
+	s.applyHalfPruned(r.key, value)
 }

@@ -5,7 +5,6 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
@@ -174,9 +173,6 @@ func TestWhatAnEarlierReleasePrunedWithoutTheOrderStaysPruned(t *testing.T) {
 
 // The vote that has the oldest revision's bytes fills a file, so its proof goes into the next.
 func TestARebuildDoesNotMissTheBytesOfWhatAnEarlierReleasePruned(t *testing.T) {
-	if knownbug.Open(t, "store-131") {
-		return
-	}
 	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
 	oldest, newest := w.commit("atlas", 1, 70_000), w.commit("atlas", 2, 70_000)
 	check(r.write(oldest))

@@ -209,6 +209,7 @@ func (s *Store) use(table index.Table) {
 	s.index, s.state = index.New(table), newState()
 	s.readLost(s.note(lostNote).value)
 	s.loadAside()
+	s.loadHalfPruned()
 	s.emptyCaches()
 	s.filter = s.readFilter()
 	var saved []fingerprint.Node
@@ -331,6 +332,7 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 			s.writeAtStart(&v.sharedRecord, v.was)
 		}
 	}
+	s.keepHalfPrunes(salvaged.prunes)
 	found.lost = found.lost || lost
 	for ref, r := range salvaged.rows {
 		if found.lost && !s.revision(ref).exists() {
@@ -356,6 +358,7 @@ func (s *Store) replayLast() error {
 
 // A salvage is what only the old index knew.
 type salvage struct {
+	prunes []*noteRecord // that an earlier release left half done
 	values []salvagedValue
 	rows   map[proof.Ref]row // revisions whose proofs are gone from the log, and whose bytes may not be
 }
@@ -367,14 +370,15 @@ type salvagedValue struct {
 }
 
 // salvage writes to the log, if there is room, what only the old index knows: that there was
-// a loss, and the shared values whose records are gone. The index can then be deleted.
+// a loss, the prunes that were left half done, and the shared values whose records are gone. The index can then be deleted.
 func (s *Store) salvage(lost bool) (found salvage, err error) {
 	if len(s.log.Segments()) == 0 {
 		return found, nil
 	}
-	if table, err := s.medium.OpenTable(); err == nil { // it may be damaged, and then gives what it can
+	if table, err := s.medium.ReadTable(); err == nil { // it may be damaged, and then gives what it can
 		old := index.New(table)
-		found = salvage{s.valuesOnlyIn(old), s.proofsOnlyIn(old)}
+		found.prunes, _ = s.halfPrunesIn(old)
+		found.values, found.rows = s.valuesOnlyIn(old), s.proofsOnlyIn(old)
 		_ = old.Close()
 	}
 	if len(found.values) > 0 && !s.log.Answers() && s.log.Bytes() > 0 {
@@ -382,6 +386,9 @@ func (s *Store) salvage(lost bool) (found salvage, err error) {
 	}
 	for i := range found.values {
 		_, _ = s.log.Append(kindShared, s.encode(&found.values[i].sharedRecord), nil)
+	}
+	for _, n := range found.prunes {
+		_, _ = s.log.Append(kindNote, s.encode(n), nil)
 	}
 	if lost {
 		_, _ = s.log.Append(kindNote, s.encode(&noteRecord{lossNote, []byte{1}}), nil)
@@ -542,6 +549,7 @@ func (s *Store) begin(found findings, furthest uint32) error {
 		return err
 	}
 	// A full disk must not keep the store from being read, so any of these writes may fail.
+	s.fence()
 	s.keepFindings(found)
 	if s.writer.layoutDue || s.ID() != s.state.layout.id {
 		s.layoutAtStart()
@@ -556,6 +564,7 @@ func (s *Store) begin(found findings, furthest uint32) error {
 	if n := s.note(lossNote); len(n.value) > 0 {
 		s.writeAtStart(&noteRecord{key: lossNote}, n.record)
 	}
+	_ = s.convert(s.appendAtStart) // upkeep tries again
 	return s.log.Sync()
 }
 
@@ -570,14 +579,21 @@ func (s *Store) layoutAtStart() {
 	s.writer.layoutDue = err != nil
 }
 
-// writeAtStart is commit, for a caller that has the store to itself. Without room, the record is owed.
-func (s *Store) writeAtStart(r record, standIn seglog.Extent) {
-	if s.index.Err() != nil {
-		return // r may rest on a wrong answer, and the log will be read again
+// appendAtStart is commit, for a caller that has the store to itself.
+func (s *Store) appendAtStart(r record) error {
+	if err := s.index.Err(); err != nil {
+		return err // r may rest on a wrong answer, and the log will be read again
 	}
-	if at, err := s.log.Append(r.kind(), s.encode(r), nil); err == nil {
+	at, err := s.log.Append(r.kind(), s.encode(r), nil)
+	if err == nil {
 		s.apply(r, at)
-	} else {
+	}
+	return err
+}
+
+// writeAtStart is appendAtStart for a record that is owed if there is no room.
+func (s *Store) writeAtStart(r record, standIn seglog.Extent) {
+	if s.index.Err() == nil && s.appendAtStart(r) != nil {
 		s.owe(r, standIn)
 	}
 }

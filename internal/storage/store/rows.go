@@ -95,6 +95,8 @@ type state struct {
 	records   map[proof.Key]int64 // by collection, the number of revisions and pending proposals
 	forfeits  map[proof.Key]int64 // by collection, the weight of those that have expired
 	uncounted bool                // the index was saved without those
+
+	unconverted bool // it may know of prunes that the log does not
 }
 
 func (st *state) weight(collection proof.Key) int64 {
@@ -102,19 +104,23 @@ func (st *state) weight(collection proof.Key) int64 {
 }
 
 // indexVersion changes with the form of any key or value. An index of a later version is refused.
-// One of an earlier version is rebuilt, but for the one that lacks only the counts of records.
+// One of an earlier version is rebuilt, but for these two, which are converted.
 const (
-	indexVersion     = 5
-	uncountedVersion = 4
+	indexVersion       = 6
+	unconvertedVersion = 5
+	uncountedVersion   = 4 // it also lacks the counts of records
 )
 
 const maxCollections = 1 << 24
 
 func (st *state) Code(c *codec.Coder) {
 	version := indexVersion
+	if st.unconverted {
+		version = unconvertedVersion
+	}
 	codec.Uint(c, &version)
-	st.uncounted = version == uncountedVersion
-	c.Require(version == indexVersion || st.uncounted, "another version of the index")
+	st.uncounted, st.unconverted = version == uncountedVersion, version < indexVersion
+	c.Require(uncountedVersion <= version && version <= indexVersion, "another version of the index")
 	st.through.Code(c)
 	st.last.Code(c)
 	st.layout.Code(c)

@@ -72,6 +72,8 @@ type Medium interface {
 	Mount() error
 	// OpenTable opens the saved index.
 	OpenTable() (index.Table, error)
+	// ReadTable opens it only for reading, which needs no room on the disk.
+	ReadTable() (index.Table, error)
 	// NewTable replaces the saved index, which is not open, with an empty one.
 	NewTable() (index.Table, error)
 	// Fence makes older releases refuse the medium.
@@ -168,6 +170,8 @@ type Store struct {
 	tops   *tops
 	filter *bloomFilter
 	shared *recent.Map[sharedID, *sharedValue]
+
+	halfPruned map[proof.BlockID]proof.Revision // as the halfPrunedNotes say
 }
 
 // Open opens the store in dir, creating it if need be.

@@ -22,8 +22,12 @@ import (
 const (
 	lockName  = "lock"
 	indexName = "index"
-	// fenceName is an empty file. Older releases take it for a segment of a later format, and refuse the folder.
-	fenceName = "v2-has-set-aside"
+
+	// formatVersion is that of the store as a whole. An empty file has it in its name, where
+	// every release looks for it. Version 1 had no such file, and version 2 only once it had set something aside.
+	formatVersion = 3
+	fenceName     = "v3-format"
+	oldFenceName  = "v2-has-set-aside"
 )
 
 // ErrLocked reports a folder that another store has open.
@@ -40,9 +44,12 @@ func New(dir string) *Folder { return &Folder{dir: dir} }
 
 func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
 
-// Mount creates the folder if need be, and locks it until Close.
+// Mount creates the folder if need be, and locks it until Close. It refuses that of a later release, and changes nothing in it.
 func (f *Folder) Mount() error {
 	if err := errors.Join(f.Close(), os.MkdirAll(f.dir, 0o700)); err != nil {
+		return err
+	}
+	if err := f.refuseNewer(); err != nil {
 		return err
 	}
 	lock, err := vfs.Default.Lock(f.path(lockName))
@@ -54,6 +61,17 @@ func (f *Folder) Mount() error {
 	f.lock = lock
 	// A process that was killed may have created a file, and not synced its name.
 	return errors.Join(durable.SyncDir(f.dir), durable.SyncDir(filepath.Dir(filepath.Clean(f.dir))))
+}
+
+func (f *Folder) refuseNewer() error {
+	names, err := f.List()
+	for _, name := range names {
+		var version int
+		if n, _ := fmt.Sscanf(name, "v%d-", &version); n == 1 && version > formatVersion {
+			return fmt.Errorf("it has format version %d, but this program reads version %d; run the later release that wrote it", version, formatVersion)
+		}
+	}
+	return err
 }
 
 // Close unlocks the folder.
@@ -71,7 +89,7 @@ func (f *Folder) List() ([]string, error) {
 	entries, err := os.ReadDir(f.dir)
 	var names []string
 	for _, e := range entries {
-		if e.Name() != fenceName {
+		if e.Name() != fenceName && e.Name() != oldFenceName {
 			names = append(names, e.Name())
 		}
 	}
@@ -109,7 +127,7 @@ func (f *Folder) create(path string) (*os.File, error) {
 	return file, nil
 }
 
-// Fence keeps out, for good, the releases that would delete what the store has set aside.
+// Fence keeps out, for good, the releases that read only earlier formats.
 func (f *Folder) Fence() error {
 	file, _, err := f.Open(fenceName)
 	if err != nil {
@@ -146,12 +164,17 @@ func (*Folder) Random() uint64 {
 func (*Folder) Go(f func()) { go f() }
 
 // OpenTable opens the saved index: on a full disk, only for reading until there is room.
-func (f *Folder) OpenTable() (index.Table, error) {
+func (f *Folder) OpenTable() (index.Table, error) { return f.openTable(false) }
+
+// ReadTable opens the saved index only for reading.
+func (f *Folder) ReadTable() (index.Table, error) { return f.openTable(true) }
+
+func (f *Folder) openTable(readOnly bool) (index.Table, error) {
 	t := &table{dir: f.path(indexName), files: vfs.Default}
 	if _, err := os.Stat(t.dir); err != nil {
 		return nil, err
 	}
-	return t, t.open(!t.hasRoom())
+	return t, t.open(readOnly || !t.hasRoom())
 }
 
 // NewTable deletes the saved index. The new one takes no room until it is

@@ -84,6 +84,7 @@ func (m *mount) Remove(name string) error {
 }
 
 func (m *mount) OpenTable() (index.Table, error) { return table{m}, nil }
+func (m *mount) ReadTable() (index.Table, error) { return table{m}, nil }
 
 func (m *mount) NewTable() (index.Table, error) {
 	return table{m}, m.write(func(d *Disk) error {
