@@ -90,3 +90,11 @@ We expected that turning off Pebble's own log would save time, and it saved noth
 - A disk that someone else has filled to the last byte cannot be compacted until some room returns.
 - After a failed sync the store only reads, until it is restarted.
 - A file that holds something [set aside](bugs/repair-1.md) is not compacted. If a record in it is damaged beyond telling what it was, that is for good.
+
+## Descriptors
+
+The store kept every segment open, and looked for every file each five seconds. At 64 MiB a segment, a peer stopped at 1.1 TB with "too many open files".
+It now keeps 128 open, and closes those that have not been used since their last turn. A read of an open segment takes no lock: Go lets a call that is under way outlive its file's `Close`, and one that comes too late opens the file again.
+The segment that was written last is never closed, since a failed write-back might not be reported to a later descriptor.
+
+Each inspection looks for the last segment, one whose read has just failed, and 64 others in turn. So a deleted folder is noticed as soon as before, and one file of a terabyte at its first read or within 21 minutes (calculated).

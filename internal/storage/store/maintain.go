@@ -127,7 +127,7 @@ func (s *Store) inspect(now time.Time) error {
 	if err := cmp.Or(s.down, s.log.Err()); err != nil {
 		return err
 	}
-	if !s.log.Intact() {
+	if !s.log.Inspect() {
 		return seglog.ErrVanished
 	}
 	return s.inspectIndex(now)

@@ -37,6 +37,8 @@ var ErrLocked = errors.New("in use; is another peer running on this folder?")
 type Folder struct {
 	dir  string
 	lock io.Closer
+
+	descriptors descriptors
 }
 
 // New returns the medium in dir, without touching it.
@@ -113,7 +115,9 @@ func (f *Folder) Open(name string) (seglog.File, int64, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	return &segment{File: file, opened: info, size: info.Size()}, info.Size(), nil
+	s := &segment{path: path, opened: info, size: info.Size(), descriptors: &f.descriptors}
+	_, err = f.descriptors.keep(s, file)
+	return s, info.Size(), err
 }
 
 func (f *Folder) create(path string) (*os.File, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
 )
@@ -22,21 +23,43 @@ var zeros [maxPadBytes]byte
 
 // A segment is a file of the log. Its writes come one at a time.
 type segment struct {
-	*os.File
+	path     string
 	opened   fs.FileInfo
 	size     int64 // with the padding
 	smallRun int
+
+	descriptors *descriptors
+	file        atomic.Pointer[os.File] // nil while it has no descriptor
+	used        atomic.Bool
+	closed      bool // guarded by descriptors.mu
 }
 
-func (s *segment) ReadAt(b []byte, offset int64) (int, error) {
-	if n := readCached(s.File, b, offset); n == len(b) {
-		return n, nil
-	}
-	return s.File.ReadAt(b, offset)
+func (s *segment) ReadAt(b []byte, offset int64) (n int, err error) {
+	err = s.descriptors.use(s, func(file *os.File) (err error) {
+		if n = readCached(file, b, offset); n < len(b) {
+			n, err = file.ReadAt(b, offset)
+		}
+		return err
+	})
+	return n, err
 }
 
-func (s *segment) WriteAt(b []byte, offset int64) (int, error) {
-	n, err := s.File.WriteAt(b, offset)
+// change is for a call that leaves something to be synced.
+func (s *segment) change(f func(*os.File) error) error {
+	s.descriptors.pin(s)
+	return s.descriptors.use(s, f)
+}
+
+func (s *segment) WriteAt(b []byte, offset int64) (n int, err error) {
+	err = s.change(func(file *os.File) (err error) {
+		n, err = s.writePadded(file, b, offset)
+		return err
+	})
+	return n, err
+}
+
+func (s *segment) writePadded(file *os.File, b []byte, offset int64) (int, error) {
+	n, err := file.WriteAt(b, offset)
 	s.smallRun += n
 	if n > smallWriteBytes {
 		s.smallRun = 0
@@ -44,7 +67,7 @@ func (s *segment) WriteAt(b []byte, offset int64) (int, error) {
 	if end := offset + int64(n); end > s.size {
 		s.size = end
 		if err == nil && s.smallRun >= smallRunBytes {
-			padded, _ := s.File.WriteAt(zeros[:min(end/8, maxPadBytes)], end) // only for speed
+			padded, _ := file.WriteAt(zeros[:min(end/8, maxPadBytes)], end) // only for speed
 			s.size += int64(padded)
 		}
 	}
@@ -53,13 +76,15 @@ func (s *segment) WriteAt(b []byte, offset int64) (int, error) {
 
 func (s *segment) Truncate(size int64) error {
 	s.size = size
-	return s.File.Truncate(size)
+	return s.change(func(file *os.File) error { return file.Truncate(size) })
 }
 
-func (s *segment) Sync() error { return durable.SyncData(s.File) }
+func (s *segment) Sync() error { return s.change(durable.SyncData) }
+
+func (s *segment) Close() error { return s.descriptors.close(s) }
 
 func (s *segment) Holds(size int64) bool {
-	now, err := os.Stat(s.Name())
+	now, err := os.Stat(s.path)
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
 	}

@@ -99,6 +99,9 @@ type Log struct {
 	segments atomic.Pointer[[]*segment] // oldest first; replaced, never changed
 	synced   atomic.Pointer[Position]   // changed only under mu
 
+	inspected atomic.Uint64 // how many segments Inspect has looked for in turn
+	suspect   atomic.Uint32 // the segment of which a read has last failed
+
 	mu      sync.Mutex
 	idle    sync.Cond // signalled when syncing ends
 	syncing bool
@@ -229,11 +232,6 @@ func (l *Log) Answers() bool {
 	return false
 }
 
-// Intact reports whether every segment is still in the folder.
-func (l *Log) Intact() bool {
-	return !slices.ContainsFunc(l.all(), func(s *segment) bool { return !s.Holds(int64(s.size.Load())) })
-}
-
 // End returns the end of the last record appended, which the next Sync will cover.
 func (l *Log) End() Position {
 	l.mu.Lock()
@@ -255,6 +253,7 @@ func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
 	}
 	buf = buf[:e.Length]
 	if n, err := s.ReadAt(buf, int64(e.Offset)); n < len(buf) {
+		l.suspect.Store(s.number)
 		kind := ErrUnreadable
 		if err == io.EOF && !errors.Is(l.Err(), ErrSync) { // after a failed sync the log has cut the file short itself
 			kind = ErrCorrupt
