@@ -113,3 +113,11 @@ In one run at `bfd3b50`, none of 4,024 writes or 11,834 reads missed, the slowes
 - **An order to prune outlived its damaged record,** so members refused the last copy of an older revision, and could not show why. The order now goes with its record, until repair brings it back.
 - **We first left the ledger's waits as they were,** and with a steward silent as well, writes came back after 29.7 s. Stewards now look for silence four times in a heartbeat instead of twice.
 - **A cohort that could write again did not mean that every writer could.** In our first run under load, 11 writes that had waited for the new term never heard its newcomers, because another call had found the route. Our tests had looked only at writes that began later.
+
+## Full members
+
+Two full members and a dead one stopped writes of 1 MiB for ten minutes, with five spare peers. The ledger counted the full as live, saw six of seven, and gave the dead one the whole of its `Silence`. Three full members waited for their turns, a quarter of an hour apart. The writer was told only that "4 went along".
+
+From level 5 the ledger counts the live members that have room. A silent member is replaced early if that leaves t or fewer, and only by a peer with room. If fewer than t have room all the same, just enough of the full give way. Two liars who say that they are full start no term by it.
+
+We first made the full wait, as leavers do, until more than f other members had had time to copy the bytes. With all seven full that let four go, which is too few to write, and the rule for a term that cannot open then took a fifth anyway. So the bound is t newcomers in a quarter of an hour. No copy is at stake, since a former member keeps its bytes until t members have proved theirs.

@@ -35,7 +35,7 @@ const (
 // It does not wait if it cannot work meanwhile, nor to be rid of a convict, nor
 // with a member who is going, whose seat cannot move until the lost are replaced.
 func (r *review) hasTurn() bool {
-	spare := countLive(r.cohort.seats) - r.genesis.Threshold
+	spare := r.writers(r.cohort.seats) - r.genesis.Threshold
 	if spare < 0 || slices.ContainsFunc(r.cohort.seats, func(st seat) bool { return st.Presence == record.Evicted || st.Leaving }) {
 		return true
 	}

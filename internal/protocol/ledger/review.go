@@ -57,6 +57,7 @@ func (s *State) review(c *cohort) {
 	returned := r.giveBack()
 	replaced := r.replaceLost() && r.hasTurn() || returned
 	replaced = replaced || r.replaceFull()
+	replaced = r.relieveFull() || replaced
 	if countLive(r.seats) < s.genesis.Threshold {
 		return // until a member returns or a peer joins
 	}
@@ -157,15 +158,16 @@ func (r *review) replaceFull() (replaced bool) {
 func (c *cohort) voters() int { return bits.OnesCount16(c.present() & c.ready) }
 
 // replaceLost gives away the seats of absent and evicted members. The merely silent keep theirs,
-// unless the cohort cannot spare another member.
+// unless the cohort cannot spare another member. If that is only for want of room, the heir must have some.
 func (r *review) replaceLost() (replaced bool) {
-	endangered := countLive(r.seats) <= r.genesis.Threshold && r.outage.phase != dark
+	endangered := r.writers(r.seats) <= r.genesis.Threshold && r.outage.phase != dark
+	onlyCramped := countLive(r.seats) > r.genesis.Threshold
 	for i, st := range r.seats {
-		lost := st.Presence == record.Absent || st.Presence == record.Evicted || endangered && r.missed(st.peer)
-		if !lost {
+		lost := st.Presence == record.Absent || st.Presence == record.Evicted
+		if !lost && !(endangered && r.missed(st.peer)) {
 			continue
 		}
-		if p := r.heir(r.prefix(), r.seats, i); p != nil {
+		if p := r.heir(r.prefix(), r.seats, i); p != nil && (lost || !onlyCramped || !p.Full) {
 			r.seats[i], replaced = r.pass(r.prefix(), st, p), true
 			r.seats[i].forced = true
 		}

@@ -2,6 +2,8 @@ package quorum
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
 	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -12,6 +14,24 @@ import (
 const overdraftSetbacks = 5
 
 func lacksRoom(err error) bool { return errors.Is(err, wire.ErrQuota) || errors.Is(err, wire.ErrFull) }
+
+// nameTheFull adds to a write's failure which members have said that their disks are full.
+// They may be too few to be believed, so it does not change what kind of error that is.
+func (w *write) nameTheFull(err error) error {
+	if err == nil || errors.Is(err, ErrConflict) {
+		return err
+	}
+	var ids []string
+	for _, id := range w.full {
+		if w.route.Charter.Seat(id) >= 0 {
+			ids = append(ids, id.Short())
+		}
+	}
+	if len(ids) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w; these members say that their disks are full: %s", err, strings.Join(ids, ", "))
+}
 
 // overdraw gets votes for a pending change that there is no room for, so that a prune or a delete can follow it.
 // The members that have it pending vote first, and the others go by their votes. If f or fewer have it, the

@@ -151,6 +151,9 @@ func (rs *refusals) add(w *write, a rpc.Answer) {
 	switch reply := a.Reply.(type) {
 	case nil:
 		rs.failures = append(rs.failures, a.Err)
+		if errors.Is(a.Err, wire.ErrFull) && !slices.Contains(w.full, a.From.ID) {
+			w.full = append(w.full, a.From.ID)
+		}
 	case *wire.NotOpen:
 		w.follow(a.From, reply.Term)
 	case *wire.Outbid:

@@ -78,7 +78,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	if err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, wire.ErrBusy) { // a quota or a disk may be full, and the next write should find out before it signs
 		c.allowed.Delete(w.author())
 	}
-	switch {
+	switch err = w.nameTheFull(err); {
 	case err == nil, errors.Is(err, ErrConflict), errors.Is(err, ErrUnknown):
 		return saved, err
 	case forbidden(err) && w.sent.IsZero():
@@ -124,6 +124,7 @@ type write struct {
 	another   proof.Revision   // the newest that promises have proven to carry another change
 	rival     proof.Revision   // the highest at which they have shown another change, proven or not
 	lacking   []proof.Key      // members who refused the last proposal, and so have not kept its bytes
+	full      []proof.Key      // members who have refused a round for want of room on their disks
 	proven    bool             // it has a proof, which it is publishing
 	unproven  bool             // t members have promised that lack all that it has sent
 	trip      time.Duration    // of the last round
