@@ -39,12 +39,16 @@ func (n *Network) Content(ctx context.Context, r *Remnant) ([]byte, error) {
 
 // MoveOptions adjusts a move. Whatever is moved is fresh and anchored in the new network,
 // so a block that is not so in the old one is refused unless its owner accepts that.
+// To accept a gap or an unsure cohort is also to publish revisions that may have been pruned, by an order that was not found.
 type MoveOptions struct {
+	// PublishUnsure saves what is left of a cohort whose other members are gone for good. It is off because those may have had
+	// an order to prune it. Set it once you have looked at the revisions. See journal/bugs/archive-214.md.
+	PublishUnsure bool // move a block though too few members of its cohort vouch for their lists
 	// AcceptGap moves what is left of a cohort that has lost terms. The gain was not measured. It is off because a stale revision
 	// then becomes fresh in the new network. Set it once every old peer that can be started is running. See
 	// journal/bugs/archive-3.md.
 	AcceptGap bool // move a block though lost terms may have held something newer
-	// AcceptHandover lets a move go back over a block whose cohort cannot show that its last handover ended. The gain was not measured.
+	// AcceptHandover moves a block whose cohort cannot show that its last handover ended. The gain was not measured.
 	// It is off because former members may have a later write or an order to prune. Set it once every old peer that can be started
 	// has had an hour to offer what it has. See journal/bugs/archive-210.md.
 	AcceptHandover bool // take the lists of such a cohort to be whole
@@ -60,6 +64,9 @@ type MoveOptions struct {
 	// a gain that was not measured. See journal/slow-lines.md.
 	Timeout time.Duration // of each call that the move makes, as for [WithTimeout]
 }
+
+// ErrHeldBack reports a block of which nothing was moved, because its old cohort is unsure or has a gap. It is also ErrRefused.
+var ErrHeldBack = fmt.Errorf("%w: it may have been pruned, deleted or written since", ErrRefused)
 
 // ErrNewGap reports a block that was not moved because the new network may have lost later writes to it. It is also ErrRefused and ErrGap.
 var ErrNewGap = fmt.Errorf("%w: %w: revisions may have been saved in this network and lost", ErrRefused, ErrGap)
@@ -78,10 +85,9 @@ func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (w
 // can have those bytes, it writes them, and then the newest again. What the owner has pruned in the new network is not written again.
 // If an earlier move wrote a newer revision than any in history, the block still ends on that one.
 //
-// If the block's cohort is unsure, history may lack a later write or an order to prune. The move then only adds to the end:
-// it writes nothing that is older than what has been moved, and nothing over a write of the owner's. It fails if that leaves something out.
-// If a later move is sure, and is shown an order that had pruned what such a move copied, it prunes those copies.
-// It fails instead, with ErrConflict, if any other revision would go with them.
+// If the block's cohort is unsure or has a gap, history may lack a later write or an order to prune, so the move gives ErrHeldBack.
+// With PublishUnsure it only adds to the end: it writes nothing that is older than what has been moved, and nothing over
+// a write of the owner's. It fails if that leaves something out. A move never prunes.
 func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant, o MoveOptions) (written int, err error) {
 	name := history[0].Proof().Proposal.Name
 	defer annotate(&err, "move", name)
@@ -90,7 +96,6 @@ func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant
 	}
 	for attempt := 1; ; attempt++ {
 		m := &move{MoveOptions: o, to: c, from: from, name: name, history: withoutRetries(history), condition: PutOptions{IfAbsent: true, ifUnwritten: true}, top: -1, topMarked: -1}
-		m.seal, m.keptFrom = sealFor(history), keptFrom(history)
 		again, err := m.attempt(ctx)
 		if written += m.written; !again || attempt == moveAttempts {
 			return written, err
@@ -122,16 +127,15 @@ func (m *move) attempt(ctx context.Context) (again bool, err error) {
 	if !done {
 		err = m.run(ctx)
 	}
-	if err == nil && m.hasPruned {
-		return m.dropPruned(ctx)
-	}
 	return errors.Is(err, ErrConflict), err
 }
 
 // check refuses a history with a doubt that has not been accepted.
 func (o MoveOptions) check(history []*Remnant) (err error) {
-	if newest := history[newestSaved(history)]; newest.Gap && !o.AcceptGap {
-		err = fmt.Errorf("%w: %w: revisions after %v may have been saved and lost", ErrRefused, ErrGap, newest.Revision())
+	if slices.ContainsFunc(history, func(r *Remnant) bool { return r.Gap }) && !o.AcceptGap {
+		err = fmt.Errorf("%w: %w: its cohort has lost terms", ErrHeldBack, ErrGap)
+	} else if o.unsureOf(history) && !o.PublishUnsure {
+		err = fmt.Errorf("%w: its cohort cannot show that it has listed all that it saved", ErrHeldBack)
 	}
 	for _, r := range history {
 		if r.Verdict() != proof.Anchored && !o.AcceptUnanchored {
@@ -193,10 +197,6 @@ type move struct {
 	condition PutOptions       // that the block is as the move last saw it
 	written   int
 
-	seal      seal  // for this move's writes
-	keptFrom  place // the old network's orders have pruned all that is before this
-	hasPruned bool  // an earlier move was in doubt, and copied some of that
-
 	taken map[proof.WriteID]bool // the ids in the new network's log
 }
 
@@ -224,9 +224,6 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		m.taken[b.Proof.Proposal.ID] = true
 	}
 	m.condition = PutOptions{IfRevision: log[0].Revision}
-	m.hasPruned = slices.ContainsFunc(log, func(b *Block) bool {
-		return m.isPruned(b) && doubtSeal.isOn(b.Proof.Proposal.ID, m.oldNetwork())
-	})
 	fresh, untraced := !log[0].Gap, slices.ContainsFunc(log, isOrder) && !m.skipPruned(log)
 	// This is whether the last write without a mark is in the way. Copies after it do not excuse it:
 	// the move that wrote them took it for the newest, and may have been shown too little.
@@ -299,11 +296,13 @@ func (m *move) writeHere(ctx context.Context, change proof.Change, data []byte, 
 
 func (m *move) oldNetwork() proof.Hash { return m.history[0].Proof().Proposal.Network }
 
-// unsure reports whether the history may lack something that was saved.
-func (m *move) unsure() bool {
-	doubt := m.history[0].Unsure
-	return doubt != nil && !(doubt.Handover && m.AcceptHandover)
+// unsureOf reports whether a history may lack something that was saved.
+func (o MoveOptions) unsureOf(history []*Remnant) bool {
+	doubt := history[0].Unsure
+	return doubt != nil && !(doubt.Handover && o.AcceptHandover)
 }
+
+func (m *move) unsure() bool { return m.unsureOf(m.history) }
 
 func isOrder(b *Block) bool { return !b.Proof.Proposal.KeepFrom.IsZero() }
 
@@ -510,7 +509,7 @@ func (m *move) write(ctx context.Context, i int, data []byte) error {
 func (m *move) save(ctx context.Context, like *proof.Proof, at place, t trace, data []byte) (proof.Revision, error) {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	change := proof.Change{ID: newMark(m.oldNetwork(), m.seal, at, t, m.taken), Deleted: like.Proposal.Deleted}
+	change := proof.Change{ID: newMark(m.oldNetwork(), plainSeal, at, t, m.taken), Deleted: like.Proposal.Deleted}
 	m.taken[change.ID] = true
 	saved, err := m.writeHere(ctx, change, data, m.gap)
 	if err != nil {

@@ -33,12 +33,12 @@ func placeIn(id proof.WriteID, oldNetwork proof.Hash) (_ place, ok bool) {
 	return place(binary.BigEndian.Uint64(id[placeAt:])), plainSeal.isOn(id, oldNetwork) || doubtSeal.isOn(id, oldNetwork)
 }
 
-// A seal says what a move knew of the revision that it copied.
+// A seal marks a write as a move's.
 type seal string
 
 const (
 	plainSeal seal = "lanternpost/move"
-	doubtSeal seal = "lanternpost/move-in-doubt" // it may have been pruned, by an order that the move was not shown
+	doubtSeal seal = "lanternpost/move-in-doubt" // only an earlier release wrote this one, on copies from a cohort that was unsure
 )
 
 func (s seal) isOn(id proof.WriteID, oldNetwork proof.Hash) bool { return id == s.on(id, oldNetwork) }

@@ -15,7 +15,6 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
@@ -76,15 +75,13 @@ type removal struct {
 	name  string
 	story []string
 
-	texts  map[proof.Hash]string // by their roots
-	seen   map[string]bool       // in the new network, at some time
-	wary   bool                  // the owner never accepts a list that is short
-	pruned map[string]bool       // from the new network
-	own    *string               // what the owner last wrote there
-	ownAt  proof.Revision        // and where
-
-	byHand    map[proof.Revision]bool // the writes in the new network that no move has made
-	prunedOld map[string]bool         // the texts of what has been pruned in the old one
+	texts   map[proof.Hash]string // by their roots
+	seen    map[string]bool       // in the new network, at some time
+	wary    bool                  // the owner never accepts a list that is short
+	insists bool                  // but has what was found of it published
+	pruned  map[string]bool       // from the new network
+	own     *string               // what the owner last wrote there
+	ownAt   proof.Revision        // and where
 
 	saved   map[proof.Revision]string // every text of the old network, pruned or not
 	reached proof.Revision            // the newest of those that was listed to a move which succeeded
@@ -97,8 +94,7 @@ type removal struct {
 }
 
 func (n *twoNetworks) newRemoval(t *testing.T) *removal {
-	return &removal{twoNetworks: n, t: t, name: fmt.Sprint(n.blocks.Add(1)), texts: map[proof.Hash]string{}, seen: map[string]bool{}, pruned: map[string]bool{}, saved: map[proof.Revision]string{},
-		byHand: map[proof.Revision]bool{}, prunedOld: map[string]bool{}, calm: true}
+	return &removal{twoNetworks: n, t: t, name: fmt.Sprint(n.blocks.Add(1)), texts: map[proof.Hash]string{}, seen: map[string]bool{}, pruned: map[string]bool{}, saved: map[proof.Revision]string{}, calm: true}
 }
 
 func (r *removal) tell(format string, args ...any) {
@@ -121,9 +117,6 @@ func (r *removal) write(c *client.Client, text string) proof.Revision {
 		b, err = c.Put(r.t.Context(), r.name, []byte(text), client.PutOptions{})
 	}
 	r.require(err == nil, "write: %v", err)
-	if c == r.atNext {
-		r.byHand[b.Revision] = true
-	}
 	return b.Revision
 }
 
@@ -176,7 +169,6 @@ func (r *removal) prune(c *client.Client, pick func(int) int) {
 			r.endedOnOwn = true // the owner has dropped the write that a move would have put back
 		}
 		for _, text := range texts[:keep] {
-			r.prunedOld[text] = r.prunedOld[text] || c == r.atOld
 			r.pruned[text] = r.pruned[text] || c == r.atNext && !slices.Contains(texts[keep:], text)
 		}
 	}
@@ -238,9 +230,10 @@ func (r *removal) move(m mishap) (written int, err error) {
 	}))
 	before, _ := r.log(r.atNext)
 	to := dialCensored(r.next, &drops)
-	written, err = to.Client(r.next.Owner, nil).Move(ctx, r.from, listed)
+	written, err = to.Client(r.next.Owner, nil).MoveWith(ctx, r.from, listed, client.MoveOptions{PublishUnsure: r.insists})
 	to.Close()
-	r.requireOnlyPrunedGone(before)
+	r.requireNothingGone(before)
+	r.require(listed[0].Unsure == nil || r.insists || written == 0 && errors.Is(err, client.ErrHeldBack), "an unsure move wrote %d revisions: %v", written, err)
 	if err == nil {
 		r.requireCopies()
 	}
@@ -254,15 +247,10 @@ func (r *removal) move(m mishap) (written int, err error) {
 	return written, err
 }
 
-// requireOnlyPrunedGone checks that a move has dropped no write of the owner's, and no text that the owner never pruned in the old network.
-func (r *removal) requireOnlyPrunedGone(before []*client.Block) {
+// requireNothingGone checks that a move has pruned nothing.
+func (r *removal) requireNothingGone(before []*client.Block) {
 	after, _ := r.log(r.atNext)
-	for _, b := range before {
-		if after[0].Revision.After(b.Revision) {
-			r.require(!r.byHand[b.Revision], "the move has pruned the owner's revision %v", b.Revision)
-			r.require(r.prunedOld[r.texts[b.Proof.Proposal.Content]], "the move has pruned revision %v, which the old network has kept", b.Revision)
-		}
-	}
+	r.require(len(before) == 0 || !after[0].Revision.After(before[0].Revision), "the move has pruned the block")
 }
 
 // doubt makes a history that of a cohort in which too few members vouch for their lists.
@@ -556,7 +544,7 @@ func TestMovesThatKnowTheirListsToBeShortUndoNothing(t *testing.T) {
 		seed += *moveFirstSeed
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := n.newRemoval(t)
-			r.wary = true
+			r.wary, r.insists = true, seed%10 > 1
 			[]func(*rand.Rand){r.wander, r.waver}[seed%2](rand.New(rand.NewPCG(seed, 1)))
 		})
 	}
@@ -576,12 +564,12 @@ func TestAMoveThatMissesAPruneDoesNotUndoIt(t *testing.T) {
 	_, err := r.atNext.Move(t.Context(), r.from, history[2:])
 	r.require(err == nil, "move: %v", err)
 	doubt(history)
-	_, err = r.atNext.Move(t.Context(), r.from, history[:2])
+	_, err = r.atNext.MoveWith(t.Context(), r.from, history[:2], client.MoveOptions{PublishUnsure: true})
 	r.requireNoSecret()
 	r.require(errors.Is(err, client.ErrRefused), "the move left revisions out, and gave %v", err)
 }
 
-func TestAWholeMoveDropsWhatAShortOneBeforeItDidNotKnowToBePruned(t *testing.T) {
+func TestAShortMoveAndThenAWholeOnePublishNothingThatWasPruned(t *testing.T) {
 	slow.Test(t)
 	r := startTwoNetworks(t).newRemoval(t)
 	r.writeOld("secret 1", "secret 2", tombstone)
@@ -593,8 +581,8 @@ func TestAWholeMoveDropsWhatAShortOneBeforeItDidNotKnowToBePruned(t *testing.T) 
 	r.requireNoSecret()
 }
 
-// copySecrets has a first run reach only members who have missed the last write, and the order to prune two secrets.
-func (r *removal) copySecrets(last string) {
+// missPrune has a first run reach only members who have missed the last write, and the order to prune two secrets.
+func (r *removal) missPrune(last string) {
 	r.writeOld("secret 1", "secret 2", "kept", last)
 	r.wary = true
 	r.move(mishap{cutTail: 1})
@@ -603,20 +591,17 @@ func (r *removal) copySecrets(last string) {
 
 func TestAFirstMoveThatMissesAPruneDoesNotPublishWhatWasPruned(t *testing.T) {
 	slow.Test(t)
-	if knownbug.Open(t, "archive-214") {
-		return
-	}
 	r := startTwoNetworks(t).newRemoval(t)
-	r.copySecrets(tombstone)
+	r.missPrune(tombstone)
 	r.requireNoSecret()
 }
 
-func TestAMoveDropsThePrunedCopiesAndNothingElseWhereverItIsKilled(t *testing.T) {
+func TestTheMoveAfterAnUnsureOneCopiesOnlyWhatWasKeptWhereverItIsKilled(t *testing.T) {
 	slow.Test(t)
 	n := startTwoNetworks(t)
 	for killedAt := range 30 {
 		r, last := n.newRemoval(t), []string{"final", tombstone}[killedAt%2]
-		r.copySecrets(last)
+		r.missPrune(last)
 		r.move(mishap{killedAt: killedAt})
 		_, err := r.move(mishap{})
 		_, now := r.log(r.atNext)
@@ -626,27 +611,32 @@ func TestAMoveDropsThePrunedCopiesAndNothingElseWhereverItIsKilled(t *testing.T)
 	}
 }
 
-// The owner's write comes first, and a run that has accepted its short list goes on over it.
-func TestAMoveDoesNotPruneTheOwnersWriteAlongWithPrunedCopies(t *testing.T) {
+// Lost terms may have held an order to prune what came before them, whatever has been written since.
+func TestOnlyTheFlagForItsDoubtLetsAMovePublishABlock(t *testing.T) {
 	slow.Test(t)
-	r := startTwoNetworks(t).newRemoval(t)
-	r.writeOld("secret 1", "secret 2", "kept")
-	r.writeOwn("mine")
-	r.writeOwn("kept")
-	history := r.history()
-	for _, old := range history {
-		old.Unsure = &survey.Doubt{Handover: true}
+	n := startTwoNetworks(t)
+	flags := []client.MoveOptions{{}, {AcceptHandover: true}, {PublishUnsure: true}, {AcceptGap: true}, {AcceptGap: true, PublishUnsure: true}}
+	for _, c := range []struct {
+		gap       bool
+		unsure    *survey.Doubt
+		published string // with each of those flags
+	}{
+		{false, &survey.Doubt{}, "nnyny"},
+		{false, &survey.Doubt{Handover: true}, "nyyny"},
+		{true, nil, "nnnyy"},
+		{true, &survey.Doubt{}, "nnnny"},
+	} {
+		for i, o := range flags {
+			r := n.newRemoval(t)
+			r.writeOld("secret 1", "later")
+			history := r.history()
+			history[0].Gap, history[0].Unsure, history[1].Unsure = c.gap, c.unsure, c.unsure
+			_, err := r.atNext.MoveWith(t.Context(), r.from, history, o)
+			_, now := r.log(r.atNext)
+			r.require(c.published[i] == 'y' && err == nil && len(now) == 2 || c.published[i] == 'n' && errors.Is(err, client.ErrHeldBack) && len(now) == 0,
+				"%+v with %+v gives %v, and leaves %q", c, o, err, now)
+		}
 	}
-	_, err := r.atNext.MoveWith(t.Context(), r.from, history, client.MoveOptions{AcceptHandover: true})
-	r.require(err == nil, "move: %v", err)
-	r.prune(r.atOld, func(int) int { return 2 })
-	_, err = r.move(mishap{})
-	_, now := r.log(r.atNext)
-	r.require(errors.Is(err, client.ErrConflict) && now[0] == "mine", "the block is to be named, and not pruned")
-
-	r.prune(r.atNext, func(int) int { return slices.Index(now, "secret 2") + 1 })
-	_, err = r.move(mishap{})
-	r.require(err == nil, "the owner has pruned the copies, and the move gives %v", err)
 }
 
 // An owner may prune the old network to make room. What a run copied that was shown everything stays.
@@ -661,17 +651,6 @@ func TestAPruneAfterAWholeMoveDoesNotReachTheNewNetwork(t *testing.T) {
 	r.require(err == nil && now[0] == "draft", "the draft is to stay")
 }
 
-func TestAMoveThatIsUnsurePrunesNothing(t *testing.T) {
-	slow.Test(t)
-	r := startTwoNetworks(t).newRemoval(t)
-	r.copySecrets("final")
-	history := r.history()
-	doubt(history)
-	_, err := r.atNext.Move(t.Context(), r.from, history)
-	_, now := r.log(r.atNext)
-	r.require(errors.Is(err, client.ErrRefused) && now[0] == "secret 1", "the move gives %v, and leaves %q", err, now)
-}
-
 func TestAShortMoveThatIsStoppedDoesNotBuryTheOwnersPut(t *testing.T) {
 	slow.Test(t)
 	n := startTwoNetworks(t)
@@ -679,7 +658,7 @@ func TestAShortMoveThatIsStoppedDoesNotBuryTheOwnersPut(t *testing.T) {
 		r := n.newRemoval(t)
 		r.writeOld(first, "draft 2", "draft 3", "draft 4", "good", "bad edit")
 		r.writeOwn("good")
-		r.wary = true
+		r.wary, r.insists = true, true
 		r.move(mishap{cutTail: 1, killedAt: 20})
 		r.move(mishap{})
 	}
@@ -768,23 +747,6 @@ func TestAMoveWithNothingLeftToWritePutsBackTheOwnersPut(t *testing.T) {
 		r.endedOnOwn = false
 		r.move(mishap{cutTail: 3})
 	}
-}
-
-// The owner prunes the new network too early, and that order repeats a copy which the old network had pruned.
-func TestAMoveNamesAnOrderThatRepeatsAPrunedCopy(t *testing.T) {
-	slow.Test(t)
-	r := startTwoNetworks(t).newRemoval(t)
-	r.writeOld("draft", "secret", "kept")
-	history := r.history()[:2]
-	doubt(history)
-	_, _ = r.atNext.Move(t.Context(), r.from, history)
-	r.prune(r.atOld, func(int) int { return 2 })
-	r.prune(r.atNext, func(int) int { return 1 })
-	r.writeOwn("kept")
-	r.writeOwn("kept")
-	_, err := r.atNext.Move(t.Context(), r.from, r.history())
-	_, now := r.log(r.atNext)
-	r.require(err != nil || !slices.Contains(now, "secret"), "the move succeeds, and leaves %q", now)
 }
 
 func TestTheOwnersPutIsPutBackThoughTheOldNetworkNoLongerShowsTheBlock(t *testing.T) {

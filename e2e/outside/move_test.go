@@ -176,7 +176,7 @@ func TestMoveDoesNotPassOffAGapAsAWholeCollection(t *testing.T) {
 	}
 	moved.exits(absent, "get", "letter")
 	// Whether the last handover had ended when the stewards died is a matter of chance, so the move may still be unsure.
-	if r := lanternpost(moved.home, nil, append(move, "--accept-gap")...); !strings.Contains(r.stderr, "gap") || strings.Contains(r.stderr, "--accept-gap") {
+	if r := lanternpost(moved.home, nil, append(move, "--accept-gap", "--publish-unsure")...); !strings.Contains(r.stderr, "gap") || strings.Contains(r.stderr, "--accept-gap") {
 		t.Errorf("with the owner's consent: %v", r)
 	}
 	if r := moved.exits(done, "get", "letter"); r.stdout != "draft" {
@@ -202,6 +202,39 @@ func TestMoveDoesNotTakeEmptiedMembersAndOneThatMissedAWriteForTheWholeCohort(t 
 	first := lanternpost(moved.home, nil, move...)
 	if r := lanternpost(moved.home, nil, "get", "deed"); first.code == done && r.stdout != "the only deed" {
 		t.Errorf("move gave %v\nbut the deed, which two honest peers still hold, gives %v", first, r)
+	}
+}
+
+// Two members are off while a block is deleted and pruned, and they alone are left.
+func TestAMoveThatReachesOnlyMembersWhoMissedAPruneSavesAndPublishesNothing(t *testing.T) {
+	slow.Test(t)
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	saveText(t, old, "diary", "a secret")
+	peers, owner := old.withRole("peer"), script{t, old, old.Home}
+	old.kill(peers[:2]...)
+	var deleted struct{ Revision string }
+	must(t, owner.exits(done, "delete", "diary", "--json").decode(&deleted))
+	owner.exits(done, "prune", "diary", "--keep-from", deleted.Revision)
+	old.kill(old.withRole("steward")...)
+	old.kill(peers[2:]...)
+	old.start(peers[:2]...)
+
+	var saved []string
+	eventually(t, "the move saves what it finds", func() error {
+		r := lanternpost(moved.home, nil, move...)
+		if saved, _ = filepath.Glob(filepath.Join(move[len(move)-1], "*.bytes")); r.code != refused || len(saved) != 1 || !strings.Contains(r.stderr, "--publish-unsure") {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	moved.exits(absent, "get", "diary")
+	moved.exits(done, "verify", "--genesis", old.Genesis, strings.TrimSuffix(saved[0], ".bytes")+".proof", saved[0])
+	moved.exits(refused, append(move, "--accept-gap", "--accept-handover", "--accept-unanchored")...)
+	moved.exits(absent, "get", "diary")
+	moved.exits(refused, append(move, "--publish-unsure")...)
+	if r := moved.exits(done, "get", "diary"); r.stdout != "a secret" {
+		t.Errorf("with the owner's consent, the diary reads %q", r.stdout)
 	}
 }
 

@@ -1,6 +1,6 @@
 # archive-214: A first `move` that reaches only members who missed a prune publishes the pruned revisions
 
-Status: open. It is what [archive-221](archive-221.md) has left.
+Status: fixed. It was what [archive-221](archive-221.md) had left.
 
 **Found by.** The tester who found [archive-210](archive-210.md), by reading the code.
 
@@ -8,10 +8,11 @@ Status: open. It is what [archive-221](archive-221.md) has left.
 
 **Cause.** Nothing that the first run can reach shows the prune, and it moves what it finds because the other members may be gone for good.
 
-**Fix.** A later run now prunes the copies, which is [archive-221](archive-221.md). That cannot take back what has been read, and there is no such run if the other members never return. The first run gets the same replies whether or not there was a prune. So it could spare these revisions only by moving nothing from a cohort that is unsure, and that would lose the last copies of revisions that nobody has pruned.
+**Fix.** A run gets the same replies whether or not there was a prune, so it publishes nothing from a cohort that is unsure or has a gap. It saves those revisions' bytes beside their proofs, and moves them only on the owner's flag for that doubt. A gap now also holds back a block that has been written since, because the lost terms may have pruned its older revisions.
 
-**Cost.** None.
+We had rejected this, thinking that it would lose the last copies of revisions that nobody had pruned. That overlooked the owner's own disk.
+The first attempt, archive-221, had a later run prune the copies. It could not take back what had been read, and was the only place where a move destroyed anything. It is deleted.
 
-**Test.** `TestAFirstMoveThatMissesAPruneDoesNotPublishWhatWasPruned` in `client` is marked.
+**Cost.** The owner needs room for what is held back, and fetches it twice. What is published on a flag stays, though a later run is shown that it was pruned.
 
-**Meanwhile.** If a run says that too few members vouched for their lists, it may have published revisions that you had pruned, until a later run hears from enough members and prunes or names them; start every old peer that you can before the first run, and if the rest are gone for good, or you have pruned the new network meanwhile, prune those blocks again in the new network.
+**Test.** `TestAFirstMoveThatMissesAPruneDoesNotPublishWhatWasPruned` and `TestOnlyTheFlagForItsDoubtLetsAMovePublishABlock` in `client`, and `TestAMoveThatReachesOnlyMembersWhoMissedAPruneSavesAndPublishesNothing` in `e2e/outside`.

@@ -1,6 +1,6 @@
 # archive-221: A whole `move` exited with 0, and kept the pruned revisions that a short one had copied
 
-Status: fixed. It was a part of [archive-214](archive-214.md).
+Status: fixed. It was a part of [archive-214](archive-214.md), whose fix has since replaced this one and its tests.
 
 **Found by.** The tester who found [archive-210](archive-210.md), by reading the code.
 

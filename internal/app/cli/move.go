@@ -24,16 +24,17 @@ const movesAtOnce = 64
 
 type moveCommand struct {
 	From   string `required:"" type:"existingfile" placeholder:"FILE" help:"The genesis of the old network, whose peers must be running."`
-	Proofs string `required:"" placeholder:"DIR" help:"Where to keep the old network's proofs, which go on verifying against its genesis."`
+	Proofs string `required:"" placeholder:"DIR" help:"Where to keep the old network's proofs, which go on verifying against its genesis, and the bytes of what is held back."`
 
-	// AcceptGap and AcceptUnanchored set the fields of [client.MoveOptions], which says what each gains, why it is off and when to
+	// PublishUnsure, AcceptGap and AcceptUnanchored set the fields of [client.MoveOptions], which says what each gains, why it is off and when to
 	// give it.
-	AcceptGap bool `help:"Move what is left of the cohorts that have lost terms. It is then fresh in the new network, though something newer may have been saved and lost. This holds for the cohorts of both networks."`
+	PublishUnsure bool `help:"Move what was found of the cohorts in which too few members vouch for their lists. That may publish revisions that you had pruned, so look first at the files that a run without this has saved under --proofs."`
+	AcceptGap     bool `help:"Move what is left of the cohorts that have lost terms. It is then fresh in the new network, though something newer, or an order to prune it, may have been saved and lost. This holds for the cohorts of both networks."`
 	// AcceptHandover lets a move succeed though idle cohorts cannot show that their last handover ended. The gain was not measured.
 	// It is off because their disks look the same if the handover never ran, and former members may then have revisions that were
 	// not moved. Give it after an upgrade if status was ok when the stewards stopped, or once every old peer that can be started
 	// has had an hour to offer what it has. See journal/bugs/reads-7.md.
-	AcceptHandover   bool `help:"Succeed though some cohorts cannot show that their last handover ended, as after an upgrade. If one did not end, its former members may have revisions that were not moved."`
+	AcceptHandover   bool `help:"Move the blocks of cohorts that cannot show that their last handover ended, as after an upgrade. If one did not end, its former members may have later revisions, or orders to prune these."`
 	AcceptUnanchored bool `help:"Move blocks that have unanchored revisions. Those are then signed by you, and anchored in the new network."`
 }
 
@@ -67,7 +68,7 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 		if err := home.SetGenesis(cmd.Proofs, old.Genesis()); err != nil {
 			return fmt.Errorf("--proofs: %w", err)
 		}
-		o := client.MoveOptions{AcceptGap: cmd.AcceptGap, AcceptHandover: cmd.AcceptHandover, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
+		o := client.MoveOptions{PublishUnsure: cmd.PublishUnsure, AcceptGap: cmd.AcceptGap, AcceptHandover: cmd.AcceptHandover, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
 		moved, err := cmd.moveAll(ctx, c, old, salvage, o)
 		if err != nil {
 			return err
@@ -173,6 +174,9 @@ func (cmd *moveCommand) judge(salvage *client.Salvage, failed, unanchored int64)
 	}
 	if unsure := len(salvage.Unsure) - handovers; unsure > 0 {
 		reasons = append(reasons, fmt.Sprintf("too few members of %d old cohorts vouched for their lists, so there may be more; run this again when they are back", unsure))
+		if !cmd.PublishUnsure {
+			reasons = append(reasons, "nothing of those cohorts is published, since it may have been pruned; if they are gone for good, look at what is saved under --proofs, and give --publish-unsure")
+		}
 	}
 	if handovers > 0 && !cmd.AcceptHandover {
 		reasons = append(reasons, fmt.Sprintf("%d old cohorts cannot show that their last handover ended; start every old peer that you can, read \"Upgrading\" in the operator's guide, and then give --accept-handover", handovers))
@@ -207,7 +211,7 @@ type moveOutcome struct {
 	contested []string // parts of the list of folders that have been written in the new network or have a gap there, and must be merged
 }
 
-// moveAll warns of each block that fails, and goes on. It gives up only if the proofs cannot be kept.
+// moveAll warns of each block that fails, and goes on. It gives up only if the proofs, or the bytes that are held back, cannot be kept.
 func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *client.Network, salvage *client.Salvage, o client.MoveOptions) (moved moveOutcome, err error) {
 	var mu sync.Mutex
 	overGap := o
@@ -229,6 +233,12 @@ func (cmd *moveCommand) moveAll(ctx context.Context, c *client.Client, old *clie
 				var more int
 				more, err = c.MoveWith(ctx, old, history, overGap)
 				n += more
+			}
+			if errors.Is(err, client.ErrHeldBack) {
+				if err := cmd.keepBytes(ctx, old, history, o); err != nil {
+					return err
+				}
+				err = fmt.Errorf("%w; what was found is in %s", err, filepath.Join(cmd.Proofs, history[0].Ref().Block.String()+"-*.bytes"))
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -312,11 +322,36 @@ func isOnlyConflict(err error) bool {
 	return errors.Is(err, client.ErrConflict) && !errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrUnknown)
 }
 
-// keep saves an old proof under its block's id and revision. The hash tells the two sides of a fork apart.
+// path names a file for an old revision. The hash tells the two sides of a fork apart.
+func (cmd *moveCommand) path(ref proof.Ref, extension string) string {
+	return filepath.Join(cmd.Proofs, fmt.Sprintf("%v-%v-%.8s%s", ref.Block, ref.Revision, ref.Hash, extension))
+}
+
+// keep saves an old proof.
 func (cmd *moveCommand) keep(v proof.Verified) error {
 	file, err := v.Proof().MarshalBinary()
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(cmd.Proofs, fmt.Sprintf("%v-%v-%.8s.proof", v.Ref().Block, v.Revision(), v.Ref().Hash)), file, 0o644)
+	return durable.WriteFile(cmd.path(v.Ref(), ".proof"), file, 0o644)
+}
+
+// keepBytes saves the revisions of a block that is held back, for its owner alone: these may be the last copies, and may have been pruned.
+func (cmd *moveCommand) keepBytes(ctx context.Context, old *client.Network, history []*client.Remnant, o client.MoveOptions) error {
+	for _, r := range history {
+		path, proposal := cmd.path(r.Ref(), ".bytes"), &r.Proof().Proposal
+		if saved, err := os.ReadFile(path); proposal.Deleted || err == nil && proposal.CheckContent(saved) == nil {
+			continue
+		}
+		bounded, cancel := client.WithTimeout(ctx, o.Timeout)
+		data, err := old.Content(bounded, r)
+		if cancel(); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			warn("%.80q is not wholly saved under --proofs: %v", proposal.Name, err)
+		} else if err := durable.WriteFile(path, data, 0o600); err != nil {
+			return fmt.Errorf("--proofs: %w", err)
+		}
+	}
+	return nil
 }

@@ -37,7 +37,7 @@ type Doubt struct {
 // A Remnant is a proven revision, and the peers that have shown it.
 type Remnant struct {
 	proof.Verified
-	Gap bool // lost terms may have held something newer
+	Gap bool // its cohort has lost terms, which may have held a later write or an order to prune
 	// Unsaved says that t members vouch that they never had it, so its write was cut short. A liar can show such a proof for ever.
 	Unsaved bool
 	// Unsure is the entry in [Salvage.Unsure] for its cohort, or nil. With one, a later write or an order to prune may be missing.
@@ -174,7 +174,7 @@ func histories(found map[proof.Ref]*Remnant, routes []*quorum.Route) (blocks [][
 			blocks = append(blocks, nil)
 		}
 		if r.cohort = routeTo(r.Ref().Block, routes); r.cohort != nil {
-			r.Gap = r.cohort.Charter.Gap.Hides(r.Revision())
+			r.Gap = r.cohort.Charter.Gap != proof.Gap{}
 		}
 		last, keepFrom := &blocks[len(blocks)-1], r.Proof().Proposal.KeepFrom
 		if !keepFrom.IsZero() {
