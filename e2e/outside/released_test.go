@@ -139,11 +139,16 @@ func (n *network) keepsAllThatWasReleased() {
 		n.t.Errorf("ls says %q", listed)
 	}
 	s.exits(absent, "get", "withdrawn")
-	pruned := n.matching("proofs/diary@*")[0]
-	if _, err := os.Stat(filepath.Join(n.dir, "files", filepath.Base(pruned))); err == nil {
-		pruned = n.matching("proofs/diary@*")[1]
+	for _, proof := range n.matching("unstamped/*") {
+		// A writer's own copy has no stamp, so under every release it becomes unanchored once its term has ended.
+		if verdict := s.answers("verdict", "verify", proof)["verdict"]; verdict != "anchored" && verdict != "unanchored" {
+			n.t.Errorf("%s is %v", proof, verdict)
+		}
+		if _, err := os.Stat(filepath.Join(n.dir, "files", filepath.Base(proof))); err != nil { // it was pruned
+			name, revision, _ := strings.Cut(filepath.Base(proof), "@")
+			s.exits(absent, "get", name, "--revision", revision)
+		}
 	}
-	s.exits(absent, "get", "diary", "--revision", strings.TrimPrefix(filepath.Base(pruned), "diary@"))
 	s.equal(n.user("neighbour").exits(done, "get", "notes").stdout, "a neighbour's notes\n")
 }
 

@@ -7,7 +7,7 @@ set -euo pipefail
 program=$(realpath "$1") archive=$(realpath "$2")
 work=$(mktemp -d)
 cd "$work"
-mkdir files proofs answers
+mkdir files proofs unstamped answers
 export HOME=$work
 unset LANTERNPOST_HOME
 
@@ -25,7 +25,7 @@ write() {
 	head -c "$3" /dev/urandom >bytes
 	revision=$(as "$1" put "$2" bytes --proof proof --json "${@:4}" | jq -r .revision)
 	mv bytes "files/$2@$revision"
-	mv proof "proofs/$2@$revision"
+	mv proof "unstamped/$2@$revision"
 }
 
 write $owner letter 300
@@ -46,12 +46,10 @@ as neighbour put notes - <<<"a neighbour's notes"
 mkdir -p "album/plates and maps"
 echo 'A list of the plates.' >album/index.txt
 head -c 20000 /dev/urandom >"album/plates and maps/one.bin"
-as $owner add album album
+first=$(as $owner add album album --json | jq -r .revision)
 cp -a album album-first
-as $owner receipt album -o proofs/album-first
 echo 'Bücher' >album/später.txt
 as $owner add album album
-as $owner receipt album -o proofs/album
 
 # A peer that restarts begins new terms, so that the histories span several.
 mapfile -t argv < <(jq -r '.nodes[-1].argv[]' network/network.json)
@@ -74,7 +72,12 @@ until ls network/steward-1/consensus/checkpoints/*-* >/dev/null 2>&1; do
 	sleep 2
 done
 sleep 15
-as $owner get letter -o /dev/null --proof proofs/letter-stamped
+for file in files/*; do
+	kept=${file#files/}
+	as $owner get "${kept%@*}" --revision "${kept#*@}" -o /dev/null --proof "proofs/$kept"
+done
+as $owner receipt album --revision "$first" -o proofs/album-first
+as $owner receipt album -o proofs/album
 for name in letter empty withdrawn minutes diary album; do
 	as $owner log $name --json >answers/log-$name
 done
