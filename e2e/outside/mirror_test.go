@@ -61,7 +61,7 @@ func (n *network) publish(files texts, names ...string) {
 // Only a file that has changed may be left in the backup folder instead, and only along with an error.
 func syncMirror(t *testing.T, what, address string, mirror, source texts, flags ...string) error {
 	dir, backup := mirror.write(t), t.TempDir()
-	args := []string{"sync", "--config", "", "--retries", "1", "--low-level-retries", "1", "--webdav-url", address, "--webdav-vendor", "owncloud", "--backup-dir", backup, ":webdav:", dir}
+	args := []string{"sync", "--config", "", "--retries", "1", "--low-level-retries", "1", "--webdav-url", address, "--webdav-vendor", "owncloud", "--webdav-encoding", "Slash,Dot", "--backup-dir", backup, ":webdav:", dir}
 	output, err := exec.Command("rclone", append(args, flags...)...).CombinedOutput()
 	if _, ran := err.(*exec.ExitError); err != nil && !ran {
 		t.Fatal(err)
@@ -86,7 +86,7 @@ func syncMirror(t *testing.T, what, address string, mirror, source texts, flags 
 func TestNoOutageMakesRcloneDeleteAFileFromAMirror(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 7)
-	mirror := texts{"letters/a.txt": "a", "letters/1850/b.txt": "b", "maps/c.txt": "c"}
+	mirror := texts{"letters/a.txt": "a", "letters/1850/b.txt": "b", "maps/c.txt": "c", "maps/Icon\r": "as macOS names it"}
 	source := maps.Clone(mirror)
 	source["letters/1850/new.txt"], source["maps/c.txt"] = "new", "C"
 	n.publish(source, "letters", "maps")

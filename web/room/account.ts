@@ -82,7 +82,7 @@ function citation(proven: Proven, path?: Path): HTMLElement {
     const copied = await navigator.clipboard?.writeText(address).then(() => true, () => false);
     done.textContent = copied ? "Copied." : "This browser does not let the page copy. The link is selected, so that you can.";
   };
-  return h("div.citation", {}, field("A permanent link to this revision", input), h("button", { click: copy }, "Copy the link"), done);
+  return h("div.citation", {}, field("A permanent link", input), h("button", { click: copy }, "Copy the link"), done);
 }
 
 /** evidence offers what another program needs to check this. A folder's proof names no file, so its receipt is offered first. */

@@ -126,6 +126,7 @@ export async function showHistory(page: Page, place: Place & { name: string }) {
     const folder = bytes && v.isManifest(bytes) ? v.parseManifest(bytes) : undefined;
     if (proof === proofs[0] && folder?.label?.title) trail(folder.label.title);
     item.lastChild!.replaceWith(soft(`${folder ? extent(folder) : bytes ? size(bytes.length) : "Its contents cannot be had just now"} · ${when}`));
+    if (folder?.label) item.append(soft(`Its writer’s clock said ${moment(folder.label.date)}.`));
     if (folder?.label?.note) heading.after(h("p", { dir: "auto" }, folder.label.note));
   }
 

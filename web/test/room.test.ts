@@ -158,7 +158,7 @@ test("a cited link shows its revision for good, to a browser that has seen a new
   const r = await reader(t);
   await r.go(toAda);
   await r.follow("All revisions");
-  await r.sees("As received from the family.", "now transcribed in full");
+  await r.sees("As received from the family.", "now transcribed in full", /Its writer’s clock said .* at \d\d:\d\d:\d\d/);
   await r.follow(`Revision ${library.first}`);
   await r.sees("A first draft.", "This is an earlier revision");
   const cited = await r.page.getByLabel("A permanent link").inputValue();

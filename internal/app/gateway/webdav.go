@@ -27,8 +27,9 @@ const (
 	filesMethods   = "GET, HEAD, OPTIONS, PROPFIND"
 
 	// Only with a vendor such as this does rclone compare times. Without, it misses a change that keeps a file's size.
+	// Without the encoding, every second run deletes a file whose name has a control character.
 	// Without a backup folder, rclone 1.60 loses its old copy of a changed file if the download breaks.
-	mirrorCommand = "rclone sync --webdav-url URL --webdav-vendor owncloud --backup-dir OLD :webdav: DIR"
+	mirrorCommand = "rclone sync --webdav-url URL --webdav-vendor owncloud --webdav-encoding Slash,Dot --backup-dir OLD :webdav: DIR"
 )
 
 // A resource is one entry of a WebDAV listing.
