@@ -11,6 +11,7 @@
 // A client's home also has:
 //
 //	floors          the newest revision seen of each block (package floors)
+//	has-floors      there once the floors are, so that their loss is noticed
 //	grants/         permission to write to other owners' collections
 //	gateway.token   what a PUT through the gateway must present
 //
@@ -21,6 +22,7 @@
 //	store.mark      how far it had got, so that a rolled-back one is
 //	findings        what the peer has to report (package findings)
 //	limits.json     how much disk and bandwidth its owner allows it
+//	reach.json      where it listens, and how else its owner wants it reached
 //	store.former    when earlier stores went missing, until a leave has shown that nothing went with them
 //	leaving         there while the peer is leaving, so that a restart does not cancel that
 //	left            there once the peer has handed its data over
@@ -34,7 +36,6 @@ package home
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,6 +45,7 @@ import (
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/pasted"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -136,7 +138,7 @@ func Identity(dir string) (proof.Secret, error) {
 // The store is not among them, since a disk may be mounted there before the first start.
 func tracesOfKey(dir string) (traces []string) {
 	for _, path := range []string{
-		FloorsPath(dir), filepath.Join(dir, "grants"), StoreIDPath(dir), MarkPath(dir), filepath.Join(dir, "epochs"), filepath.Join(dir, "consensus", "data"), inviterPath(dir),
+		FloorsPath(dir), floorsTracePath(dir), filepath.Join(dir, "grants"), StoreIDPath(dir), MarkPath(dir), filepath.Join(dir, "epochs"), filepath.Join(dir, "consensus", "data"), inviterPath(dir),
 	} {
 		if info, err := os.Stat(path); err == nil && !(path == inviterPath(dir) && info.IsDir()) { // such a folder is the user's own
 			traces = append(traces, path)
@@ -173,15 +175,15 @@ func keyFile(s proof.Secret) []byte {
 }
 
 // KeyHeadBytes is how much of the start of a file HoldsKey needs.
-const KeyHeadBytes = 128
+const KeyHeadBytes = 256
 
 var keyHead = regexp.MustCompile(`^\W*` + keyLabel + `\s+[0-9a-fA-F]{64}`)
 
 // HoldsKey reports whether a file that begins with head is a home's secret key, under whatever name.
-func HoldsKey(head []byte) bool { return keyHead.Match(head) }
+func HoldsKey(head []byte) bool { return keyHead.Match(pasted.File(head)) }
 
 func parseKeyFile(file []byte) (proof.Secret, error) {
-	fields := strings.Fields(string(file))
+	fields := strings.Fields(string(pasted.File(file)))
 	if len(fields) != 3 || fields[0] != keyLabel {
 		return proof.Secret{}, fmt.Errorf("not a key in the format %s", keyLabel)
 	}
@@ -249,42 +251,11 @@ func GatewayToken(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	token := strings.TrimSpace(string(file))
+	token := strings.TrimSpace(string(pasted.File(file)))
 	if len(token) < minTokenBytes {
 		return "", damaged(path, fmt.Errorf("shorter than %d characters", minTokenBytes), "delete it to get a new token")
 	}
 	return token, nil
-}
-
-// Limits are what a peer may take of its machine. Zero means no limit.
-type Limits struct {
-	DiskBytes      int64 `json:"max_disk_bytes"`
-	BytesPerSecond int64 `json:"max_bytes_per_second"`
-}
-
-func limitsPath(dir string) string { return filepath.Join(dir, "limits.json") }
-
-// PeerLimits returns the limits that were last set in a home, if any were.
-func PeerLimits(dir string) (l Limits, err error) {
-	file, err := os.ReadFile(limitsPath(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return l, nil
-	} else if err != nil {
-		return l, err
-	}
-	if err := json.Unmarshal(file, &l); err != nil {
-		return l, damaged(limitsPath(dir), err, "delete it, and give --max-disk and --max-bandwidth again")
-	}
-	return l, nil
-}
-
-// SetPeerLimits keeps the limits of a home for later starts.
-func SetPeerLimits(dir string, l Limits) error {
-	file, err := json.Marshal(l)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(limitsPath(dir), append(file, '\n'), 0o644)
 }
 
 func grantPath(dir string, collection proof.Key) string {
