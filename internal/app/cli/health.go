@@ -52,6 +52,9 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 		for _, reason := range s.Reasons {
 			state += "\n\t" + reason
 		}
+		for _, id := range s.Without {
+			state += fmt.Sprintf("\nstewards\tstarted with --without %v", id)
+		}
 		return g.print(s, "%s", columns(append([]string{
 			state,
 			fmt.Sprintf("epoch\t%d", s.Epoch),
