@@ -52,6 +52,17 @@ func (s *size) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// A quota is a size that cannot be given as zero, which would mean no limit.
+type quota size
+
+func (q *quota) UnmarshalText(text []byte) error {
+	err := (*size)(q).UnmarshalText(text)
+	if err == nil && *q == 0 {
+		return errors.New("a quota must be above zero")
+	}
+	return err
+}
+
 // duration takes a length of time as Go writes it, such as 1.5h, or with days, weeks and years too, such as 30d.
 func duration(ctx *kong.DecodeContext, target reflect.Value) error {
 	var text string
