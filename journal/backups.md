@@ -64,7 +64,9 @@ Stewards first saved all the marks once in a lease. That had four bugs in a row,
 
 Syncs are at least a five-hundredth of a heartbeat apart. At most 8,192 replies are held, and four for one peer; the rest go at once, without a lease. The file `marks` keeps its format, so there is nothing to convert: the log lies beside it, and is folded into it at each start and at four times its size.
 
-MEASURED
+`go test ./internal/steward -run - -bench MarksOfAHundred -benchtime 1x` has 100,000 peers each send a new mark every 5 s, for 30 s, with no network. We ran it three times on four cores of a virtual machine whose ext4 disk others were using.
+A lease waited 7.4 to 7.7 ms at the median, 17 to 21 ms at the 99th percentile, and 216 to 232 ms at most, which we put down to the one folding of the log. None was refused, and the process had three goroutines. It used a quarter of a core, the pacing of the load included.
+That is about 2.3 MB a second of log, and 60 MB on disk at most (calculated).
 
 The simulator's stewards still lose up to a lease's marks in a crash, which is harsher than what ships.
 
