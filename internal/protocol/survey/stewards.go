@@ -141,6 +141,8 @@ type Stewardship struct {
 	SignedTwice proof.Term `json:"epoch_signed_twice,omitempty"`
 	// Without is the stewards whom others say that they have not waited for, because they were started with --without.
 	Without []proof.Key `json:"stewards_started_without,omitempty"`
+	// StillOff is those of them that do not answer now.
+	StillOff []proof.Key `json:"-"`
 	// Troubles is what stewards who do not vote, or get no block agreed, say of the cause.
 	Troubles []string `json:"-"`
 }
@@ -157,7 +159,9 @@ func (l *ledger) stewardship(g *proof.Genesis, council proof.Council) Stewardshi
 	}
 	for _, steward := range l.council {
 		if slices.ContainsFunc(l.replies, func(r *wire.Ledger) bool { return slices.Contains(r.Without, steward.ID) }) {
-			s.Without = append(s.Without, steward.ID)
+			if s.Without = append(s.Without, steward.ID); l.heard.Seat(steward.ID) < 0 {
+				s.StillOff = append(s.StillOff, steward.ID)
+			}
 		}
 	}
 	return s

@@ -80,8 +80,8 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 		r.count(s.CutOff, "steward is", "stewards are", "cut off from the other stewards or from most peers, and cannot help to renew leases or replace peers.")
 	}
 	r = append(r, s.Troubles...)
-	for _, id := range s.Without {
-		r.when(s.Stewards < s.Council, "Stewards were started with --without %v, so whatever only that one had of the ledger is lost. Replace it with `nominate`, or restore it from its key alone.", id)
+	for _, id := range s.StillOff {
+		r = append(r, fmt.Sprintf("Stewards were started with --without %v, so whatever only that one had of the ledger is lost. Replace it with `nominate`, or restore it from its key alone.", id))
 	}
 	switch {
 	case damaged:
