@@ -140,7 +140,7 @@ func (a *Archive) confirm(ctx context.Context, name string, b *client.Block, o c
 }
 
 // blemished reports whether what a cohort has settled on as the newest revision is worth writing again, though its bytes are right.
-func blemished(b *client.Block) bool { return b.Settled && (b.Forked || !b.Anchored) }
+func blemished(b *client.Block) bool { return b.Settled && (b.Forked || b.Unanchored()) }
 
 // last returns the manifest that a new version of name follows. If the name has
 // none in the present format, the result has only the space in which to begin.

@@ -185,7 +185,8 @@ type Block struct {
 	// Otherwise the revision is unconfirmed: proven, but perhaps not the newest.
 	Fresh    bool
 	Settled  bool // the cohort confirms that it has nothing newer; with a Gap, the revision is still not Fresh
-	Anchored bool // see proof.Anchored
+	Anchored bool // it was made before its term was closed, by its stamp or by the word of the cohort; see proof.Anchored
+	Undated  bool // it has no stamp yet, and too few members have answered to say more; see [Block.Unanchored]
 	Forked   bool // another proposal is proven at the same revision
 	Deleted  bool // a tombstone
 
@@ -202,11 +203,14 @@ type Block struct {
 	Kept bool
 }
 
+// Unanchored reports whether the revision has missed its stamp, so that its writer and former members could have backdated it.
+func (b *Block) Unanchored() bool { return !b.Anchored && !b.Undated }
+
 func newBlock(v proof.Verified) *Block {
 	p := &v.Proof().Proposal
 	return &Block{
 		Revision: p.Revision, Size: int(p.Size), Proof: v.Proof(),
-		Anchored: v.Verdict() == proof.Anchored, Deleted: p.Deleted,
+		Anchored: v.Verdict() == proof.Anchored, Undated: v.Verdict() == proof.Undated, Deleted: p.Deleted,
 	}
 }
 

@@ -60,6 +60,10 @@ type Charter struct {
 	Expires Time
 	Members []Member
 
+	// Closes says that a stamp is in time while the term is not behind the [Horizon]. Expires then
+	// bears on no verdict. In a charter without it, a stamp is in time if it is dated before Expires.
+	Closes bool
+
 	// Previous is the hash of the charter that this one supersedes, if any.
 	// Following it leads through the terms that this one takes over from:
 	// those from Since on, and as much of Gap as can be found.
@@ -74,11 +78,23 @@ func (ch *Charter) Code(c *codec.Coder) {
 	ch.Network.Code(c)
 	ch.Prefix.Code(c)
 	codec.Uint(c, &ch.Term)
-	codec.Uint(c, &ch.Expires)
+	ch.codeEnd(c)
 	codec.List(c, &ch.Members, MaxSigners)
 	ch.Previous.Code(c)
 	codec.Uint(c, &ch.Since)
 	ch.Gap.Code(c)
+}
+
+// codeEnd keeps Closes in the bit above Expires, which is clear in every charter from before there were horizons.
+func (ch *Charter) codeEnd(c *codec.Coder) {
+	const closes = 1 << 63
+	end := uint64(ch.Expires)
+	if ch.Closes {
+		end |= closes
+	}
+	if codec.Uint(c, &end); c.Decoding() {
+		ch.Expires, ch.Closes = Time(end&^closes), end&closes != 0
+	}
 }
 
 // Hash identifies ch, and is its leaf in the epoch that issued it.

@@ -13,10 +13,13 @@
 // one of its signers.
 //
 // Signatures say who, but not when: members who have long retired could sign
-// under their old charter. So charters expire, and holders attach a [Stamp], a
-// path from the votes to an epoch, which dates them. A valid proof is
-// [Anchored] while its charter lasts, and for ever once it has a stamp from
-// that time. Otherwise it is [Unanchored].
+// under their old charter. So holders attach a [Stamp], a path from the votes
+// to an epoch, and that epoch's [Horizon] says whether the term had been closed.
+// A valid proof is [Anchored] if it had not, [Unanchored] if it had, and
+// [Undated] until it has a stamp. No clock bears on that.
+//
+// Charters from before there were horizons expire instead. Their proofs are
+// anchored while the charter lasts, and for ever with a stamp from that time.
 //
 // # Format
 //

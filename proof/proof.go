@@ -25,6 +25,9 @@ func (p *Proof) Code(c *codec.Coder) {
 	p.Votes.Code(c)
 	p.Charter.Code(c)
 	codec.Optional(c, &p.Stamp)
+	if p.Stamp != nil && p.Charter.Closes {
+		p.Stamp.Horizon.Code(c)
+	}
 }
 
 // StampLeaf returns the leaf that a stamp dates. It covers the votes, since
@@ -53,8 +56,12 @@ func (p *Proof) UnmarshalBinary(file []byte) error {
 type Stamp struct {
 	Path   Path   // from the proof's StampLeaf to the root of a batch
 	Anchor Anchor // from the batch's BatchLeaf
+
+	// Horizon is that of the proof's block in the anchor's epoch. Only a proof whose charter Closes has one.
+	Horizon Horizon
 }
 
+// Code leaves out the horizon, since whether there is one is up to the proof.
 func (s *Stamp) Code(c *codec.Coder) {
 	s.Path.Code(c)
 	s.Anchor.Code(c)

@@ -50,6 +50,7 @@ func TestTheSpecificationsVectorsAreJudgedAsItSays(t *testing.T) {
 	v.addGeneses()
 	v.addProofs()
 	v.addSuccessions()
+	v.addHorizons()
 	for _, odd := range prooftest.EdgeCases() { // which another test judges
 		digest := proof.Hash{1}
 		v.Signatures = append(v.Signatures, signatureVector{odd.Name, odd.Key, digest, odd.Sign(digest), odd.Valid})

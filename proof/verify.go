@@ -27,11 +27,17 @@ const (
 	// Unanchored proofs are valid, but nothing shows that they were made in
 	// their term. The writer and t former members could have backdated one.
 	Unanchored
-	// Anchored proofs are valid, and were made before their charter expired.
+	// Undated proofs are valid, and have no stamp yet. Every proof is so for its first minutes.
+	// By itself one shows no more than an unanchored one does, but see [Verified.Under].
+	Undated
+	// Anchored proofs are valid, and were made before their term was closed.
 	Anchored
 )
 
-func (v Verdict) String() string               { return [...]string{"invalid", "unanchored", "anchored"}[v] }
+func (v Verdict) String() string {
+	return [...]string{"invalid", "unanchored", "undated", "anchored"}[v]
+}
+
 func (v Verdict) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
 
 // Verified is a proof that passed. Only a Verifier makes one; the zero value
@@ -51,11 +57,11 @@ func (v Verified) Revision() Revision { return v.ref.Revision }
 func (v Verified) Verdict() Verdict   { return v.verdict }
 func (v Verified) IsZero() bool       { return v.proof == nil }
 
-// Stamped reports whether the proof will stay anchored after its charter expires.
+// Stamped reports whether the proof is anchored by a stamp, and so for good.
 func (v Verified) Stamped() bool { return v.stamped }
 
 // Outranks reports whether v is served in preference to o: the newer revision,
-// and between two sides of a fork the anchored one, then the lower hash.
+// and between two sides of a fork the one with the better verdict, then the lower hash.
 func (v Verified) Outranks(o Verified) bool {
 	if v.ref.Revision != o.ref.Revision {
 		return v.ref.Revision.After(o.ref.Revision)
@@ -123,6 +129,7 @@ func (v *Verifier) Now(local Time) Time { return max(local, Time(v.newest.Load()
 
 // Verify checks p against the cohort of its own term. It does not see the
 // block's bytes: check those with [Change.CheckContent].
+// The time matters only to a proof whose charter is from before there were horizons.
 func (v *Verifier) Verify(p *Proof, now Time) (Verified, error) {
 	c := v.begin()
 	ref := p.Proposal.Ref()
@@ -131,13 +138,17 @@ func (v *Verifier) Verify(p *Proof, now Time) (Verified, error) {
 	charter := p.Charter.Hash()
 	c.require(charter == p.Proposal.Charter, "the proposal names another charter")
 	vouched := c.charter(&p.Charter, charter)
-	stamped := p.Stamp != nil && c.stamp(p)
+	stamped := p.Stamp != nil && c.stamp(p, ref.Block)
 	if err := c.finish(); err != nil {
 		return Verified{}, err
 	}
 	verdict := Unanchored
-	if vouched && (stamped || v.Now(now) < p.Charter.Expires) {
+	switch {
+	case !vouched:
+	case stamped, !p.Charter.Closes && v.Now(now) < p.Charter.Expires:
 		verdict = Anchored
+	case p.Charter.Closes && p.Stamp == nil:
+		verdict = Undated
 	}
 	return Verified{p, ref, verdict, vouched && stamped}, nil
 }
@@ -268,10 +279,14 @@ func (c *check) charter(s *SignedCharter, hash Hash) bool {
 }
 
 // stamp also reports false for a stamp that came too late.
-func (c *check) stamp(p *Proof) bool {
+func (c *check) stamp(p *Proof, block BlockID) bool {
 	s := p.Stamp
 	vouched := c.anchor(BatchLeaf(s.Path.Root(p.StampLeaf())), &s.Anchor)
-	return vouched && s.Anchor.Epoch.Time < p.Charter.Expires
+	if p.Charter.Closes {
+		c.require(s.Horizon.Prefix.Contains(block), "the stamp's horizon is for other blocks")
+		c.require(s.Horizon.In(&s.Anchor.Epoch.Epoch), "the stamp's horizon is not from its epoch")
+	}
+	return vouched && s.InTime(&p.Charter.Charter)
 }
 
 func (c *check) anchor(leaf Hash, a *Anchor) bool {

@@ -140,11 +140,11 @@ func TestTheLargestProofFitsItsLimit(t *testing.T) {
 		Epoch: proof.Epoch{Number: most, Time: most, Council: 1 << 31}, Stewards: quorum, Bridge: path,
 	}}
 	r := proof.Revision{Term: most, Seq: most}
-	p := &proof.Proof{Votes: quorum, Stamp: &proof.Stamp{Path: path, Anchor: anchor}}
+	p := &proof.Proof{Votes: quorum, Stamp: &proof.Stamp{Path: path, Anchor: anchor, Horizon: proof.Horizon{Prefix: proof.Prefix{Bits: 1<<64 - 1, Len: 64}, From: most, Path: path}}}
 	p.Proposal.Bid = proof.Bid{Name: string(make([]byte, proof.MaxNameBytes)), Revision: r, Grant: new(proof.Grant)}
 	p.Proposal.Change = proof.Change{Size: 1 << 31, Parent: r, KeepFrom: r}
 	p.Charter = proof.SignedCharter{Anchor: anchor, Charter: proof.Charter{
-		Term: most, Expires: most, Since: most, Gap: proof.Gap{From: most, To: most}, Members: make([]proof.Member, proof.MaxSigners),
+		Term: most, Expires: most, Closes: true, Since: most, Gap: proof.Gap{From: most, To: most}, Members: make([]proof.Member, proof.MaxSigners),
 	}}
 	if n := len(file(p)); n > proof.MaxProofBytes {
 		t.Fatalf("%d bytes, limit %d", n, proof.MaxProofBytes)

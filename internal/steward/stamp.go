@@ -10,6 +10,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -37,8 +38,9 @@ type stampBatcher struct {
 }
 
 type leafInEpoch struct {
-	path  proof.Path
-	epoch proof.Term
+	path     proof.Path
+	epoch    proof.Term
+	horizons horizon.Edition
 }
 
 // A fold is the roots that go into the ledger together.
@@ -47,9 +49,10 @@ type fold struct {
 	due   time.Time
 
 	// Set together, once the ledger has answered.
-	tree   proof.Tree
-	anchor *proof.Anchor
-	failed bool
+	tree     proof.Tree
+	anchor   *proof.Anchor
+	horizons horizon.Edition
+	failed   bool
 }
 
 type ticket struct {
@@ -83,7 +86,7 @@ func (s *steward) stamp(from proof.Key, m *wire.Stamp) (*wire.Stamped, error) {
 		}
 	}
 	if f := t.fold; f.anchor != nil {
-		return &wire.Stamped{Stamp: &proof.Stamp{Path: f.tree.Path(t.index), Anchor: *f.anchor}}, nil
+		return &wire.Stamped{Stamp: &proof.Stamp{Path: f.tree.Path(t.index), Anchor: *f.anchor}, Horizons: f.horizons.Prove(m.Blocks)}, nil
 	}
 	return &wire.Stamped{Wait: max(time.Until(t.fold.due), 0) + s.timing.Heartbeat.Std()/4 + b.stagger(m.Root)}, nil
 }
@@ -135,14 +138,14 @@ func (s *steward) foldStamps() {
 			continue
 		}
 		tree := proof.NewTree(f.roots)
-		anchor, err := s.anchor(tree.Root())
+		anchor, horizons, err := s.anchor(tree.Root())
 		if err != nil {
 			s.Log.Debug("stamp", "roots", len(f.roots), "err", err)
 		} else {
 			s.metrics.stamps.Add(float64(len(f.roots)))
 		}
 		b.mu.Lock()
-		f.tree, f.anchor, f.failed = tree, anchor, err != nil
+		f.tree, f.anchor, f.horizons, f.failed = tree, anchor, horizons, err != nil
 		b.mu.Unlock()
 	}
 }
@@ -168,20 +171,20 @@ func (b *stampBatcher) note(o *ledger.Outcome) {
 	defer b.mu.Unlock()
 	for _, stamp := range o.Stamps {
 		if stamp.Root == b.sent {
-			b.recorded = &leafInEpoch{stamp.Path, o.Epoch.Number}
+			b.recorded = &leafInEpoch{stamp.Path, o.Epoch.Number, o.Horizons}
 		}
 	}
 }
 
-// anchor puts root in an epoch.
-func (s *steward) anchor(root proof.Hash) (*proof.Anchor, error) {
+// anchor puts root in an epoch, and also returns that epoch's horizons.
+func (s *steward) anchor(root proof.Hash) (*proof.Anchor, horizon.Edition, error) {
 	leaf, err := s.stamps.submit(root, s.attest)
 	if err != nil {
-		return nil, err
+		return nil, horizon.Edition{}, err
 	}
 	epoch, err := s.signedEpoch(leaf.epoch)
 	if err != nil {
-		return nil, err
+		return nil, horizon.Edition{}, err
 	}
-	return &proof.Anchor{Path: leaf.path, Epoch: epoch}, nil
+	return &proof.Anchor{Path: leaf.path, Epoch: epoch}, leaf.horizons, nil
 }

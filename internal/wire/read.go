@@ -61,6 +61,9 @@ type Head struct {
 	Forked   bool  // the peer has another proof at this revision
 	Copy     *Copy // if asked for
 
+	// Horizon is the oldest term whose proofs of the block may still be stamped, as far as the peer has heard.
+	Horizon proof.Term
+
 	// Caches are where to get some of the pieces, if the block is hot. The peer then leaves its bytes out of Copy.
 	Caches []Cache
 
@@ -104,6 +107,7 @@ func (m *Head) Code(c *codec.Coder) {
 	codec.List(c, &m.Caches, MaxCaches)
 	m.Uplink.Code(c)
 	c.Bool(&m.Overloaded)
+	codec.Uint(c, &m.Horizon)
 }
 
 // Fetch asks for one revision. The reply is a Copy, with the bytes if they are held.

@@ -10,6 +10,7 @@ func init() {
 	define[Compare](60, Repair, 8*small)
 	define[Compared](61, Repair, large)
 	define[FetchProofs](62, Repair, 8*small)
+	define[FetchStamped](150, Repair, 8*small)
 	define[Urgent](63, Control, 8*small)
 }
 
@@ -62,6 +63,13 @@ type FetchProofs struct {
 }
 
 func (m *FetchProofs) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxProofs) }
+
+// FetchStamped asks for those of some proofs that the peer has with a timely stamp. The reply is Proofs.
+type FetchStamped struct {
+	Refs []proof.Ref
+}
+
+func (m *FetchStamped) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxProofs) }
 
 // Urgent carries a request for which a handover is waiting, and with it a
 // cohort's writes. It has one of the two, and the reply is that request's.

@@ -15,7 +15,7 @@ import (
 
 func init() {
 	define[Heartbeat](100, Control, small+witnessedBytes)
-	define[Lease](101, Control, 128*small)
+	define[Lease](101, Control, 192*small)
 	define[Nudge](102, Control, small)
 	define[FetchSeat](103, Control, small)
 	define[Seat](104, Control, large)
@@ -24,7 +24,7 @@ func init() {
 	define[Collections](107, Control, large)
 	define[FetchCollection](108, Control, small)
 	define[Stamp](109, Repair, small)
-	define[Stamped](110, Repair, 8*small)
+	define[Stamped](110, Repair, 32*small)
 	define[AskLedger](113, Read, small+witnessedBytes)
 	define[Ledger](114, Read, 256*small)
 	define[ListPeers](115, Repair, small)
@@ -159,6 +159,9 @@ type SeatLease struct {
 
 	// Addrs stands for the members' addresses. A member whose route has others fetches it again.
 	Addrs AddrsDigest
+
+	// Horizons has, for each half of Prefix, the oldest term whose proofs may still be stamped.
+	Horizons [2]proof.Term
 }
 
 func (s *SeatLease) Code(c *codec.Coder) {
@@ -168,6 +171,8 @@ func (s *SeatLease) Code(c *codec.Coder) {
 	s.Progress.Code(c)
 	codec.Uint(c, &s.Bare)
 	c.Fixed(s.Addrs[:])
+	codec.Uint(c, &s.Horizons[0])
+	codec.Uint(c, &s.Horizons[1])
 }
 
 // AskLeases asks a steward when the leases that it granted to some members on
@@ -287,23 +292,32 @@ func (m *Collections) Code(c *codec.Coder) {
 // The reply is Stamped. Only admitted peers may ask, each for about StampsPerRound
 // new roots in a Timing.Stamp; asking again about a root is free.
 type Stamp struct {
-	Root proof.Hash
+	Root   proof.Hash
+	Blocks []proof.BlockID // whose horizons are wanted
 }
+
+// MaxHorizons bounds the horizons in one message. A peer that needs more asks again.
+const MaxHorizons = 16
 
 // StampsPerRound limits what one peer can have stamped.
 const StampsPerRound = 32
 
-func (m *Stamp) Code(c *codec.Coder) { m.Root.Code(c) }
+func (m *Stamp) Code(c *codec.Coder) {
+	m.Root.Code(c)
+	codec.List(c, &m.Blocks, MaxHorizons)
+}
 
 // Stamped has the stamp, or else says when to ask the same steward again.
-// A proof's own stamp is this one, with its path to Root joined to Stamp.Path.
+// A proof's own stamp is this one, with its path to Root joined to Stamp.Path, and with its block's horizon.
 type Stamped struct {
-	Stamp *proof.Stamp // with Root as its leaf
-	Wait  time.Duration
+	Stamp    *proof.Stamp    // with Root as its leaf
+	Horizons []proof.Horizon // of the Blocks, in the stamp's epoch
+	Wait     time.Duration
 }
 
 func (m *Stamped) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Stamp)
+	codec.List(c, &m.Horizons, MaxHorizons)
 	codec.Uint(c, &m.Wait)
 }
 

@@ -25,6 +25,9 @@ type Network struct {
 	Owner    proof.Secret // of the collection that Propose writes to
 	Now      proof.Time
 	Epochs   []proof.Hash // of every epoch so far
+
+	Closes  bool          // charters are closed by horizons, and not by their expiry
+	Horizon proof.Horizon // what Stamp puts in its epoch then; its path is ignored
 }
 
 // New returns a network whose cohorts need t votes of n.
@@ -86,7 +89,7 @@ func (n *Network) Seat(prefix proof.Prefix) *Cohort {
 	c := &Cohort{network: n}
 	ch := proof.Charter{
 		Network: n.Genesis.Network, Prefix: prefix, Term: n.NextTerm(), Since: n.NextTerm(),
-		Expires: n.Now.Add(n.Genesis.Timing.Charter),
+		Expires: n.Now.Add(n.Genesis.Timing.Charter), Closes: n.Closes,
 	}
 	for i := range n.Genesis.CohortSize {
 		id, voting := Secret("peer %d of term %d", i, ch.Term), Secret("voter %d of term %d", i, ch.Term)
@@ -132,8 +135,15 @@ func (n *Network) Stamp(proofs ...*proof.Proof) {
 		leaves = append(leaves, p.StampLeaf())
 	}
 	batch := proof.NewTree(leaves)
-	anchor := n.Epoch(proof.BatchLeaf(batch.Root()))[0]
+	leaves = []proof.Hash{proof.BatchLeaf(batch.Root())}
+	if n.Closes {
+		leaves = append(leaves, n.Horizon.Leaf())
+	}
+	anchors := n.Epoch(leaves...)
 	for i, p := range proofs {
-		p.Stamp = &proof.Stamp{Path: batch.Path(i), Anchor: anchor}
+		p.Stamp = &proof.Stamp{Path: batch.Path(i), Anchor: anchors[0]}
+		if p.Charter.Closes {
+			p.Stamp.Horizon = proof.Horizon{Prefix: n.Horizon.Prefix, From: n.Horizon.From, Path: anchors[1].Path}
+		}
 	}
 }

@@ -49,18 +49,25 @@ function path(r: Reader) {
 }
 
 const member = (r: Reader) => ({ id: r.key(), votingKey: r.key(), store: r.bytes(8) });
+const end = (n: bigint) => ({ closes: n >> 63n === 1n, expires: BigInt.asUintN(63, n) });
 const charter = encoded((r) => ({
-  network: r.hash(), prefix: prefix(r), term: r.u64(), expires: r.u63(), members: r.list(16, member),
+  network: r.hash(), prefix: prefix(r), term: r.u64(), ...end(r.u64()), members: r.list(16, member),
   previous: r.hash(), since: r.u64(), gapFrom: r.u64(), gapTo: r.u64(),
 }));
 const epoch = encoded((r) => ({ network: r.hash(), number: r.u64(), council: r.u32(), time: r.u63(), root: r.hash(), history: r.hash() }));
 const anchor = (r: Reader) => ({ path: path(r), epoch: epoch(r), stewards: quorum(r), bridge: path(r) });
 const stamp = (r: Reader) => ({ path: path(r), anchor: anchor(r) });
+const bound = encoded((r) => ({ prefix: prefix(r), from: r.u64() }));
+const horizon = (r: Reader) => ({ ...bound(r), path: path(r) });
 
 function proof(r: Reader) {
   must(r.magic("LPP", "a proof file") === 1, "the proof is of an unknown version");
-  return { proposal: proposal(r), votes: quorum(r), charter: charter(r), anchor: anchor(r), stamp: r.optional(stamp) };
+  const p = { proposal: proposal(r), votes: quorum(r), charter: charter(r), anchor: anchor(r), stamp: r.optional(stamp) };
+  return { ...p, horizon: p.stamp && p.charter.closes ? horizon(r) : undefined };
 }
+
+const contains = (p: ReturnType<typeof prefix>, block: Bytes) =>
+  block.subarray(0, 8).reduce((first, byte) => (first << 8n) | BigInt(byte), 0n) >> (64n - p.length) === p.bits;
 
 const rootOf = (p: ReturnType<typeof path>, leaf: Bytes) =>
   p.siblings.reduce((h, sibling, i) => sha256((p.left >> BigInt(i)) & 1n ? concat(Uint8Array.of(1), sibling, h) : concat(Uint8Array.of(1), h, sibling)), leaf);
@@ -84,7 +91,7 @@ function checkAnchor(g: Genesis, a: ReturnType<typeof anchor>, leaf: Bytes): big
 
 /** Proven is what a valid proof says. Only verifyProof makes one. Times are in milliseconds since 1970. */
 export interface Proven {
-  verdict: "anchored" | "unanchored";
+  verdict: "anchored" | "undated" | "unanchored";
   collection: Bytes;
   name: string;
   block: Bytes;
@@ -104,7 +111,7 @@ export interface Proven {
 /** verifyProof checks a proof file at the time `now`. It throws Invalid if the file proves nothing. */
 export function verifyProof(g: Genesis, file: Bytes, now: bigint): Proven {
   must(file.length <= maxProofBytes, "the proof is too long");
-  const { proposal, votes, charter, anchor, stamp } = Reader.whole(file, proof);
+  const { proposal, votes, charter, anchor, stamp, horizon } = Reader.whole(file, proof);
   const { bid, change } = proposal;
   const block = digest("block", bid.collection, bid.name);
   const proposalHash = digest("proposal", bid.encoded, change.encoded);
@@ -124,16 +131,21 @@ export function verifyProof(g: Genesis, file: Bytes, now: bigint): Proven {
   must(equal(bid.charter, charterHash), "the proposal names another charter");
   must(charter.term === bid.revision.term && charter.term === anchor.epoch.number, "the charter is of another term");
   must(charter.members.length === g.cohortSize, "the cohort has the wrong size");
-  const firstBits = BigInt((block[0] << 16) | (block[1] << 8) | block[2]);
-  must(charter.prefix.length <= 24n && firstBits >> (24n - charter.prefix.length) === charter.prefix.bits, "the block is not this cohort's");
+  must(charter.prefix.length <= 24n && contains(charter.prefix, block), "the block is not this cohort's");
   must(holds(votes, charter.members.map((m) => m.votingKey), g.threshold, digest("vote", proposalHash)), "the cohort's votes are wrong");
   const notBefore = checkAnchor(g, anchor, charterHash);
   const notAfter = stamp && checkAnchor(g, stamp.anchor, digest("stamps", rootOf(stamp.path, digest("commit", proposal.encoded, votes.encoded))));
+  if (stamp && horizon) {
+    must(contains(horizon.prefix, block), "the stamp's horizon is for other blocks");
+    must(equal(rootOf(horizon.path, digest("horizon", horizon.encoded)), stamp.anchor.epoch.root), "the stamp's horizon is not from its epoch");
+  }
 
-  const inOffice = (time?: bigint) => time !== undefined && time < charter.expires;
-  const stillInOffice = [now, notBefore, notAfter ?? now].every(inOffice);
+  const unexpired = (time?: bigint) => time !== undefined && time < charter.expires;
+  const inTime = charter.closes
+    ? !!horizon && notAfter !== undefined && charter.term >= horizon.from
+    : unexpired(notAfter) || [now, notBefore, notAfter ?? now].every(unexpired);
   return {
-    verdict: notBefore !== undefined && (stillInOffice || inOffice(notAfter)) ? "anchored" : "unanchored",
+    verdict: notBefore === undefined ? "unanchored" : inTime ? "anchored" : charter.closes && !stamp ? "undated" : "unanchored",
     collection: bid.collection, name, block, revision: bid.revision, proposalHash,
     size: change.size, content: change.content, deleted: change.deleted, granted: !!bid.grant,
     notBefore, notAfter,

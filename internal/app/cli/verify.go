@@ -54,8 +54,11 @@ func (cmd *verifyCommand) Run(g *globals) error {
 	}
 
 	p := &verified.Proof().Proposal
-	if verified.Verdict() == proof.Unanchored {
-		warn("the proof is valid, but nothing shows that it was made in its term: it lacks a stamp, or a bridge from stewards who have retired; a copy exported now may have them")
+	switch verified.Verdict() {
+	case proof.Unanchored:
+		warn("the proof is valid, but nothing shows that it was made in its term: it lacks a timely stamp, or a bridge from stewards who have retired; a copy exported now may have them")
+	case proof.Undated:
+		warn("the proof is valid, but not yet dated: it has no stamp to show that it was made in its term; a copy exported %v or more after the write will have one", 2*genesis.Timing.Stamp.Std())
 	}
 	var tombstone string
 	if p.Deleted {

@@ -236,3 +236,6 @@ func Optional[T any, P pointer[T]](c *Coder, p **T) {
 	}
 	P(*p).Code(c)
 }
+
+// Decoding reports whether c fills values in. It is for those that are encoded in another shape than they have in memory.
+func (c *Coder) Decoding() bool { return c.decoding }

@@ -224,7 +224,7 @@ func (d *Driver) write(ctx context.Context, u *user, r *Result, data []byte, opt
 
 // verify records an answer, and checks it again without taking the client's word.
 func (d *Driver) verify(r *Result, b *client.Block, data []byte) {
-	r.Revision, r.Fresh, r.Anchored, r.Forked = RevisionOf(b.Revision), b.Fresh, b.Anchored, b.Forked
+	r.Revision, r.Fresh, r.Anchored, r.Forked = RevisionOf(b.Revision), b.Fresh, !b.Unanchored(), b.Forked
 	if b.Proof == nil {
 		return
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -22,7 +23,7 @@ type consensus struct {
 
 	state   *ledger.State // as of the last block, for the judge and the faults
 	epochs  []proof.SignedEpoch
-	stamps  map[proof.Hash]proof.Anchor // without the epoch's signatures
+	stamps  map[proof.Hash]stamped // without the epoch's signatures
 	serials uint64
 
 	deafUntil time.Duration // members' word that they are ready does not reach the ledger
@@ -43,7 +44,7 @@ func (b *block) applyTo(l *ledger.State) ledger.Outcome {
 }
 
 func (w *world) newConsensus() *consensus {
-	c := &consensus{world: w, state: ledger.New(w.genesis), stamps: make(map[proof.Hash]proof.Anchor)}
+	c := &consensus{world: w, state: ledger.New(w.genesis), stamps: make(map[proof.Hash]stamped)}
 	w.after(blockEvery, c.round)
 	return c
 }
@@ -85,7 +86,7 @@ func (c *consensus) record(out ledger.Outcome) {
 		c.epochs = append(c.epochs, proof.SignedEpoch{Epoch: *out.Epoch})
 	}
 	for _, stamp := range out.Stamps {
-		c.stamps[stamp.Root] = proof.Anchor{Path: stamp.Path, Epoch: proof.SignedEpoch{Epoch: *out.Epoch}}
+		c.stamps[stamp.Root] = stamped{proof.Anchor{Path: stamp.Path, Epoch: proof.SignedEpoch{Epoch: *out.Epoch}}, out.Horizons}
 	}
 	for _, report := range out.Reports {
 		c.reported(report)
@@ -129,4 +130,16 @@ func (c *consensus) signedEpoch(number proof.Term) (proof.SignedEpoch, error) {
 		return proof.SignedEpoch{}, wire.ErrBusy
 	}
 	return e, nil
+}
+
+// stamped is where the ledger has put a root.
+type stamped struct {
+	anchor   proof.Anchor
+	horizons horizon.Edition
+}
+
+// reply returns the answer to a request for a stamp, whose root leads to this one by a path.
+func (c *consensus) reply(at stamped, m *wire.Stamp, path proof.Path) (_ *wire.Stamped, err error) {
+	at.anchor.Epoch, err = c.signedEpoch(at.anchor.Epoch.Number)
+	return &wire.Stamped{Stamp: &proof.Stamp{Path: path, Anchor: at.anchor}, Horizons: at.horizons.Prove(m.Blocks)}, err
 }

@@ -75,7 +75,8 @@ func (m *model) replaceEvicted() {
 }
 
 // stamp folds roots as often as a real steward does.
-func (m *model) stamp(root proof.Hash) (*wire.Stamped, error) {
+func (m *model) stamp(request *wire.Stamp) (*wire.Stamped, error) {
+	root := request.Root
 	if m.folding == nil {
 		f := &fold{due: m.now + m.genesis.Timing.Stamp.Std()/3}
 		m.folding = f
@@ -92,12 +93,10 @@ func (m *model) stamp(root proof.Hash) (*wire.Stamped, error) {
 	if wait := f.due + m.genesis.Timing.Heartbeat.Std()/4 - m.now; wait > 0 {
 		return &wire.Stamped{Wait: wait}, nil
 	}
-	anchor, recorded := m.ledger.stamps[f.tree.Root()]
+	at, recorded := m.ledger.stamps[f.tree.Root()]
 	if !recorded {
 		delete(m.folds, root)
 		return nil, wire.ErrBusy
 	}
-	var err error
-	anchor.Epoch, err = m.ledger.signedEpoch(anchor.Epoch.Number)
-	return &wire.Stamped{Stamp: &proof.Stamp{Path: f.tree.Path(slices.Index(f.roots, root)), Anchor: anchor}}, err
+	return m.ledger.reply(at, request, f.tree.Path(slices.Index(f.roots, root)))
 }

@@ -171,7 +171,7 @@ func (m *model) record(c *client, call history.Call, block proof.BlockID, v proo
 		p, hash := &v.Proof().Proposal, v.Ref().Hash
 		again, err := m.verifier.Verify(v.Proof(), proof.At(c.clock()))
 		call.Verified = err == nil && p.CheckContent(data) == nil && p.Block() == block
-		call.Anchored = again.Verdict() == proof.Anchored
+		call.Anchored = again.Verdict() == proof.Anchored || again.Verdict() == proof.Undated && v.Verdict() != proof.Unanchored
 		call.Revision, call.Parent = load.RevisionOf(p.Revision), load.RevisionOf(p.Parent)
 		call.Proposal, call.WriteID = history.DigestOf(hash[:]), history.DigestOf(p.ID[:])
 		c.raise(block, p.Revision)

@@ -198,9 +198,9 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		}
 	case *wire.Stamp:
 		if s.model != nil {
-			return s.model.stamp(m.Root)
+			return s.model.stamp(m)
 		}
-		return s.stamp(m.Root)
+		return s.stamp(m)
 	case *wire.AskLedger:
 		return s.peerServer.Ledger(m), nil
 	case *wire.AskLeases:
@@ -222,16 +222,14 @@ func (s *steward) submit(tx *record.Tx) error {
 }
 
 // stamp gives each root an entry of its own in the ledger.
-func (s *steward) stamp(root proof.Hash) (*wire.Stamped, error) {
-	anchor, recorded := s.ledger.stamps[root]
+func (s *steward) stamp(m *wire.Stamp) (*wire.Stamped, error) {
+	at, recorded := s.ledger.stamps[m.Root]
 	if !recorded && s.takesPart() {
-		s.ledger.attest(s.identity, &record.Stamps{Root: root})
+		s.ledger.attest(s.identity, &record.Stamps{Root: m.Root})
 	}
 	if !recorded {
 		return &wire.Stamped{Wait: 2 * blockEvery}, nil
 	}
-	var err error
-	anchor.Epoch, err = s.ledger.signedEpoch(anchor.Epoch.Number)
 	s.note("stamp", s)
-	return &wire.Stamped{Stamp: &proof.Stamp{Anchor: anchor}}, err
+	return s.ledger.reply(at, m, proof.Path{})
 }

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -54,6 +55,8 @@ type Config struct {
 	Stage Stage
 	// Uptime times leases. It must go on counting while the machine sleeps.
 	Uptime func() time.Duration
+	// Horizons, if set, returns the horizons in the peer's seats, as of its latest lease or later.
+	Horizons func() horizon.Table
 	// Superseded, if set, is called when a neighbour brings news of a charter.
 	Superseded func()
 	// HoldVote, if set, may delay the vote on a proposal that has been recorded. Lower proposals can still get one meanwhile.

@@ -27,6 +27,9 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 	e := top.Newest
 	standing.Open = standing.Open && top.Lost.IsZero() && m.Store.ID() == storeID // or it may have had something newer
 	head := &wire.Head{Standing: standing, Revision: e.Revision, Hash: e.Hash, Size: e.Size, Held: e.Held, Forked: top.Forked}
+	if m.Horizons != nil {
+		head.Horizon = m.Horizons().Of(q.Block)
+	}
 	if !q.Revision.IsZero() {
 		head.Open = head.Open && m.hasLostNothing(q.Block, func(hole proof.Revision) bool { return hole == q.Revision })
 	}

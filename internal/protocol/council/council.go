@@ -174,22 +174,3 @@ func Collection(link rpc.Link, v *proof.Verifier, owner proof.Key) (*record.Coll
 	}
 	return newest, nil
 }
-
-// Stamp has the root of a tree of proofs dated by some steward. The caller verifies the result.
-func Stamp(link rpc.Link, v *proof.Verifier, root proof.Hash) (*proof.Stamp, error) {
-	stewards := v.Council()
-	steward, round := stewards[anySeat(link, stewards)], v.Genesis().Timing.Stamp.Std()
-	for until := link.Now().Add(2*round + Timeout); link.Now().Before(until); {
-		reply, err := rpc.Call[*wire.Stamped](link, steward.Contact, &wire.Stamp{Root: root}, Timeout)
-		if err != nil {
-			return nil, err
-		}
-		if reply.Stamp != nil {
-			return reply.Stamp, nil
-		}
-		if err := rpc.Sleep(link, min(max(reply.Wait, 50*time.Millisecond), round)); err != nil {
-			return nil, err
-		}
-	}
-	return nil, fmt.Errorf("steward %s keeps putting off a stamp", steward.ID.Short())
-}

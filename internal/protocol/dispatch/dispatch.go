@@ -104,9 +104,7 @@ func New(c Config) *Peer {
 		Identity: c.Identity, Invitation: c.Invitation, Capacity: c.CapacityBytes, Addrs: c.Addrs, Date: c.Date,
 		Member: p.Member, Directory: c.Directory, Caller: c.Caller, Log: c.Log, SaveRoutes: c.SaveRoutes, Moved: p.moved,
 	})
-	if c.Watcher != nil {
-		p.Agent.TookOver = c.Watcher.TookOver
-	}
+	p.Agent.TookOver, p.Member.Horizons = p.tookOver, p.Agent.Horizons
 	p.finder = quorum.NewClient(c.Verifier, maxRoutes, p.Agent.Hints)
 	p.Repairer = repair.New(repair.Config{
 		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
@@ -114,6 +112,7 @@ func New(c Config) *Peer {
 		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving, Predecessors: p.Member.Predecessors,
 		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
+		Horizons: p.Agent.Horizons, ReportDated: p.Agent.ReportDated,
 		Learn: p.learn, FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, SaveFindings: c.SaveFindings,
 	})
 	p.Member.Accept, p.Member.MayAcknowledge, p.Member.Bytes = p.Repairer.Accept, p.Repairer.MayAcknowledge, p.Repairer.Bytes
@@ -218,10 +217,13 @@ func (p *Peer) learn(route *wire.Route) error {
 	return p.Member.Learn(route)
 }
 
-func (p *Peer) stamp(link rpc.Link, root proof.Hash) (proof.Path, proof.Anchor, error) {
-	s, err := council.Stamp(link, p.config.Verifier, root)
-	if err != nil {
-		return proof.Path{}, proof.Anchor{}, err
+func (p *Peer) stamp(link rpc.Link, root proof.Hash, blocks []proof.BlockID) (*proof.Stamp, []proof.Horizon, error) {
+	return council.Stamp(link, p.config.Verifier, root, blocks)
+}
+
+func (p *Peer) tookOver(ch *proof.Charter, whole bool) {
+	p.Repairer.TookOver(ch, whole)
+	if p.config.Watcher != nil {
+		p.config.Watcher.TookOver(ch, whole)
 	}
-	return s.Path, s.Anchor, nil
 }

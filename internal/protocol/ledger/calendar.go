@@ -16,11 +16,11 @@ import (
 // way, so it decides only things that can be decided again: whether an
 // invitation has expired, and when a new charter will.
 //
-// The date is what epochs are signed with, and a stamp's date decides for good
-// whether a proof is anchored. So the date follows the wall time with care. It
-// never goes back, or an expired charter could be stamped again. It follows a
-// leap forward only after half a charter's life, by when every cohort has a
-// charter that outlasts the leap and the older proofs have their stamps.
+// The date is what epochs are signed with. Whoever has seen an epoch takes the
+// charters that expired before its date for over, and for a charter from level 4
+// a stamp's date decides for good whether a proof is anchored. So the date follows
+// the wall time with care. It never goes back, and it follows a leap forward only
+// after half a charter's life, by when every cohort has a charter that outlasts the leap.
 type calendar struct {
 	shown     [proof.MaxSigners]record.Offset // by seat: each steward's clock, less the running time
 	wall      record.Offset                   // the middle one of those
@@ -80,9 +80,7 @@ func (s *State) showClock(seat int, b *record.Clock) {
 	cal.low = min(cal.low, cal.wall)
 	if cal.wall-cal.low > leap(s.timing) {
 		cal.low, cal.heldUntil = cal.wall, s.clock.now.Add(s.timing.Charter/2)
-		for c := range s.within(proof.Prefix{}) {
-			s.wake(c) // to renew its charter
-		}
+		s.renewCharters()
 	}
 	s.followWall(0)
 }

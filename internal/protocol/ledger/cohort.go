@@ -39,6 +39,7 @@ type seat struct {
 	forced       bool       // its last holder was lost, or has had it back
 	bare         bool       // its member is a stand-in, which fetches no bytes
 	line         []holder   // who has copied its bytes; never changed in place
+	dated        proof.Term // its member needs no more stamps for the terms before this one
 }
 
 func (c *cohort) prefix() proof.Prefix { return c.charter.Prefix }
@@ -193,7 +194,7 @@ func (s *State) draft(prefix proof.Prefix, seats []seat) *Charter {
 	}
 	return &Charter{Charter: proof.Charter{
 		Network: s.genesis.Network, Prefix: prefix, Term: s.nextTerm(), Since: s.nextTerm(),
-		Expires: s.expiry(), Members: members,
+		Expires: s.expiry(), Closes: s.Level() >= record.Level5, Members: members,
 	}}
 }
 

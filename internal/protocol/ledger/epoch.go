@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -13,7 +14,8 @@ type Outcome struct {
 	Charters    []*Charter
 	Collections []*Collection
 	Stamps      []Stamp
-	Volume      []proof.Hash // if Epoch fills a volume of the epoch log; the ledger keeps only its root
+	Horizons    horizon.Edition // if there are Stamps
+	Volume      []proof.Hash    // if Epoch fills a volume of the epoch log; the ledger keeps only its root
 
 	Reports    []record.Report
 	Succession *proof.Succession // signed by the old council; Epoch is the new one's first
@@ -68,6 +70,10 @@ func (s *State) seal() {
 	}
 	for i, st := range out.Stamps {
 		leaves, paths = append(leaves, proof.BatchLeaf(st.Root)), append(paths, &out.Stamps[i].Path)
+	}
+	if len(out.Stamps) > 0 && s.Level() >= record.Level5 {
+		out.Horizons = s.horizons.Edition()
+		leaves, paths = append(leaves, s.horizons.Root()), append(paths, &out.Horizons.Path)
 	}
 	if out.Succession != nil { // every council must have an epoch of its own
 		leaves = append(leaves, out.Succession.Digest(s.genesis.Network))

@@ -158,6 +158,7 @@ func (s *State) merge(low, high *cohort) {
 	next.charter.Previous = proof.Merged(low.charter.Hash(), high.charter.Hash())
 	next.charter.Since = min(low.charter.Term, high.charter.Term)
 	next.settles = max(low.settles, high.settles)
+	next.forgetDated()
 	s.remove(high)
 	s.supersede(low, next)
 }

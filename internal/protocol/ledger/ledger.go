@@ -14,6 +14,7 @@ import (
 	"fmt"
 
 	"lanternpost.org/lanternpost/internal/protocol/directory"
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -61,6 +62,8 @@ type State struct {
 	incomplete   map[proof.Prefix]*cohort
 	concentrated int // cohorts in which one operator has more than f seats
 	queues       [needs]queue
+
+	horizons horizon.Table
 
 	editor      *directory.Editor
 	editionPath proof.Path
@@ -188,6 +191,8 @@ func (s *State) prepare(checked record.Checked) (change, error) {
 		return s.depart(tx.Sender, body)
 	case *record.Ready:
 		return s.ready(tx.Sender, body)
+	case *record.Dated:
+		return s.dated(tx.Sender, body)
 	case *record.Register:
 		return s.register(tx.Sender, body)
 	case *record.Cancel:

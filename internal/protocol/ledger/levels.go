@@ -44,4 +44,5 @@ func (s *State) rise() {
 
 // enterLevel5 adapts the state of a network that has just been raised from level 4.
 func (s *State) enterLevel5() {
+	s.renewCharters()
 }

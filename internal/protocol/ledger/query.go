@@ -94,7 +94,7 @@ func (s *State) Leases(id, votingKey proof.Key, date proof.Time, after *proof.Pr
 			}
 		}
 		leases[k] = wire.SeatLease{
-			Prefix: c.prefix(), Term: c.charter.Term, Addrs: c.addrs, Bare: bare,
+			Prefix: c.prefix(), Term: c.charter.Term, Addrs: c.addrs, Bare: bare, Horizons: s.horizonsOf(c),
 			Leased:   c.charter.Members[i].VotingKey == votingKey && date < c.charter.Expires,
 			Progress: c.progress(i),
 		}

@@ -274,11 +274,13 @@ func (r *review) halfSpent() bool {
 // outdated reports whether the charter is from before a succession, or a pardon of one of its members.
 // What is saved under the first would turn unanchored once the old stewards have gone, since members
 // and writers have it without a bridge. Under the second, that member could not be evicted for a fork.
+// So is one from level 4 at a later level, since no horizon can close it.
 func (r *review) outdated() bool {
 	all := r.Successions()
 	inherited := len(all) > 0 && r.charter.Term < all[len(all)-1].From
 	pardoned := func(st seat) bool { return r.charter.Term <= st.absolved }
-	return r.isReady() && (inherited || slices.ContainsFunc(r.cohort.seats, pardoned))
+	unclosable := !r.charter.Closes && r.Level() >= record.Level5
+	return r.isReady() && (inherited || unclosable || slices.ContainsFunc(r.cohort.seats, pardoned))
 }
 
 // rekeyed reports whether a term should start for the sake of restarted members.

@@ -22,6 +22,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/protocol/directory"
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -66,6 +67,7 @@ type Agent struct {
 	registry registry
 	spent    spentLists
 	bare     bareSeats
+	horizons atomic.Pointer[horizon.Table]
 	saver    saver
 	rand     *rand.Rand    // for the heartbeats alone, to keep peers out of step
 	patience time.Duration // for the last stewards of a beat, when the first disagree
@@ -284,6 +286,7 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 	}
 	a.checkStore(b)
 	a.heedBare(b)
+	a.heedHorizons(b)
 	if a.departing.Load() {
 		a.depart(task, b)
 		a.heedSeats(task, b)

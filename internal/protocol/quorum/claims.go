@@ -100,7 +100,7 @@ func (c *claim) needsCopy() bool {
 	case served.Revision().After(c.ref.Revision):
 		return false
 	case served.Ref() == c.ref:
-		return served.Verdict() != proof.Anchored // another member may have the stamp
+		return c.read.date(served).Verdict() == proof.Unanchored // another member may have the stamp
 	case served.Revision() == c.ref.Revision:
 		return !c.proven() // a fork
 	}

@@ -50,6 +50,9 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 	if l.count(listed) == 0 {
 		return nil, proof.Gap{}, fmt.Errorf("%w: no member listed its revisions", ErrRefused)
 	}
+	for ref, v := range l.shown {
+		l.shown[ref] = l.date(v)
+	}
 	log := unpruned(slices.SortedFunc(maps.Values(l.shown), highestFirst))
 	l.backUpNewest(log[0])
 	if vouched := l.count(vouchedFor); vouched < c.genesis.Threshold {

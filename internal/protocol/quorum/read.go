@@ -346,6 +346,10 @@ func (r *read) heardAll() bool {
 	return !slices.ContainsFunc(r.sources, func(s source) bool { return s.head == nil && !s.lead })
 }
 
+func (r *read) date(v proof.Verified) proof.Verified {
+	return r.tally.Date(v, &r.route.Charter.Charter)
+}
+
 func (r *read) confirmations() int { return r.tally.Confirmations(&r.route.Charter.Charter) }
 func (r *read) confirmed() bool    { return r.confirmations() >= r.genesis.Threshold }
 

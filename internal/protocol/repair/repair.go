@@ -13,7 +13,7 @@
 //	Audit      read from a neighbour as a stranger would, and pursue its failures
 //	Witness    do that for an auditor whose neighbour knows its address
 //	Scrub      check our own disk
-//	Stamp      have new proofs dated before their charters expire
+//	Stamp      have new proofs dated before their terms are closed, and let those terms close
 //	Bridge     keep proofs anchored when their stewards have retired
 //	File       have the ledger keep the findings that must outlive this peer
 //	Review     find again in the store what the book of findings has lost
@@ -37,6 +37,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -64,14 +65,18 @@ type Config struct {
 
 	// Locate returns the newest route known for a block, verified. Release needs it.
 	Locate func(rpc.Link, proof.BlockID) (*wire.Route, error)
-	// Stamp has the stewards date root. It returns the path from there to the root
-	// of their batch, and the anchor of that batch. The Stamp job needs it.
-	Stamp func(link rpc.Link, root proof.Hash) (proof.Path, proof.Anchor, error)
+	// Stamp has the stewards date root. It returns a stamp with that as its leaf, and
+	// the horizons of all the blocks, checked against the stamp's epoch. The Stamp job needs it.
+	Stamp func(link rpc.Link, root proof.Hash, blocks []proof.BlockID) (*proof.Stamp, []proof.Horizon, error)
 
 	// The rest is optional.
 
 	// Learn tells Seats of a route that Locate has found.
 	Learn func(*wire.Route) error
+	// Horizons returns what the stewards have said of the horizons in the peer's seats.
+	Horizons func() horizon.Table
+	// ReportDated tells the ledger of seats in which the peer has had all that it took over stamped.
+	ReportDated func(rpc.Link, []record.DatedSeat) error
 	// Predecessors returns the verified routes of the terms that a seat has taken over from.
 	Predecessors func(*wire.Route) []*wire.Route
 	// Bare reports whether a member stands in for one that is expected back, and so fetches no bytes for a seat.
@@ -108,6 +113,12 @@ type Config struct {
 func (c *Config) fillDefaults() {
 	if c.Learn == nil {
 		c.Learn = func(*wire.Route) error { return nil }
+	}
+	if c.Horizons == nil {
+		c.Horizons = func() horizon.Table { return horizon.Table{} }
+	}
+	if c.ReportDated == nil {
+		c.ReportDated = func(rpc.Link, []record.DatedSeat) error { return nil }
 	}
 	if c.Predecessors == nil {
 		c.Predecessors = func(*wire.Route) []*wire.Route { return nil }
@@ -176,12 +187,13 @@ type Repairer struct {
 	reviewer     reviewer
 	inheritances map[proof.Prefix]*inheritance
 	closedSeats  map[proof.Prefix]proof.Term
-	stampedTo    proof.Ref
+	stamper      stamper
 	votesNoted   sync.Once
 
 	// What the jobs and handlers tell each other.
 	progress   progress
 	errands    errands
+	takeovers  takeovers
 	custody    custody
 	former     formerHolders
 	unfinished unfinished
@@ -194,7 +206,7 @@ type Repairer struct {
 	serving    *recent.Map[proof.Ref, []*wire.Piece]     // what other peers are fetching in pieces
 	damaged    *recent.Map[proof.BlockID, proof.BlockID] // blocks that have lost a record since reconcile last looked
 
-	fetchAlarm, reconcileAlarm, releaseAlarm, bridgeAlarm, inheritAlarm alarm
+	fetchAlarm, reconcileAlarm, releaseAlarm, bridgeAlarm, inheritAlarm, stampAlarm alarm
 
 	randMu sync.Mutex
 	lateMu sync.RWMutex // orders acknowledgements and changes to a lateRecord
@@ -295,7 +307,9 @@ func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 	switch {
 	case added.New && v.Verdict() == proof.Unanchored:
 		r.report(findings.Finding{Kind: findings.Unanchored, Ref: v.Ref(),
-			Detail: "accepted after its charter expired, with no timely stamp"})
+			Detail: "accepted after its term had ended, with no timely stamp"})
+	case added.New && v.Under(r.cfg.Horizons().Of(v.Ref().Block)).Verdict() == proof.Unanchored:
+		r.stampAlarm.ring() // to find out soon whether anybody has a stamp for it
 	case !added.New && v.Stamped():
 		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Unanchored, Ref: v.Ref()})
 	}

@@ -61,7 +61,7 @@ func (r *Repairer) Jobs() []Job {
 		{"release", r.Release, &r.releaseAlarm.bell},
 		{"audit", r.Audit, nil},
 		{"scrub", r.Scrub, nil},
-		{"stamp", r.Stamp, nil},
+		{"stamp", r.Stamp, &r.stampAlarm.bell},
 		{"bridge", r.Bridge, &r.bridgeAlarm.bell},
 		{"file", r.File, &r.filer.bell},
 		{"witness", r.Witness, &r.errands.bell},

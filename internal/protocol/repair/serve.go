@@ -31,6 +31,8 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.serveCompare(from, m))
 	case *wire.FetchProofs:
 		return reply(r.serveProofs(m))
+	case *wire.FetchStamped:
+		return r.serveStamped(m)
 	case *wire.Salvage:
 		return reply(r.serveSalvage(m))
 	case *wire.FetchOrders:

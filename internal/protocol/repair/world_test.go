@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
@@ -33,6 +34,7 @@ type world struct {
 	route  *wire.Route
 	past   []*wire.Route // the one before
 
+	horizons     horizon.Table
 	stewardsDown bool
 	accused      []proof.Key
 	forks        int
@@ -110,13 +112,15 @@ func (p *peer) restart() {
 	p.start()
 }
 
-func (w *world) stampBatch(_ rpc.Link, root proof.Hash) (proof.Path, proof.Anchor, error) {
+func (w *world) stampBatch(_ rpc.Link, root proof.Hash, blocks []proof.BlockID) (*proof.Stamp, []proof.Horizon, error) {
 	if w.stewardsDown {
-		return proof.Path{}, proof.Anchor{}, rpc.ErrUnreachable
+		return nil, nil, rpc.ErrUnreachable
 	}
 	w.Network.Now = proof.At(w.now)
 	batch := proof.NewTree([]proof.Hash{{1}, root, {2}})
-	return batch.Path(1), w.Epoch(proof.BatchLeaf(batch.Root()))[0], nil
+	anchors, horizons := w.Epoch(proof.BatchLeaf(batch.Root()), w.horizons.Root()), w.horizons.Edition()
+	horizons.Path = anchors[1].Path
+	return &proof.Stamp{Path: batch.Path(1), Anchor: anchors[0]}, horizons.Prove(blocks), nil
 }
 
 func (p *peer) Routes() []*wire.Route {

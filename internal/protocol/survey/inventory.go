@@ -204,7 +204,7 @@ func (inv *inventory) takeProofs(l *lister, proofs []proof.Proof) (shown, valid 
 // remnant returns the remnant of a proof's revision, which has the best of the proofs that have been shown for it.
 func (inv *inventory) remnant(p *proof.Proof) (*Remnant, error) {
 	r := inv.found[p.Proposal.Ref()]
-	if r != nil && r.Verdict() == proof.Anchored && (r.Stamped() || p.Stamp == nil) {
+	if r != nil && r.Verdict() >= proof.Undated && (r.Stamped() || p.Stamp == nil) {
 		return r, nil
 	}
 	v, err := inv.verifier.Verify(p, proof.At(inv.link.Now()))

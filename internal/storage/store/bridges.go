@@ -13,8 +13,11 @@ func bridgeKey(e *proof.Epoch) string { return "bridge/" + e.Hash().String() }
 
 // epochOf returns the epoch in a charter or an anchor.
 func epochOf(shared codec.Value) *proof.SignedEpoch {
-	if charter, ok := shared.(*proof.SignedCharter); ok {
-		return &charter.Anchor.Epoch
+	switch shared := shared.(type) {
+	case *proof.SignedCharter:
+		return &shared.Anchor.Epoch
+	case *boundAnchor:
+		return &shared.anchor.Epoch
 	}
 	return &shared.(*proof.Anchor).Epoch
 }
@@ -41,7 +44,7 @@ func (s *Store) Unbridged(each func(*proof.SignedEpoch)) error {
 					keys = from(keys, append([]byte(nil), key...))
 					return epochs, nil
 				}
-				for _, shared := range []codec.Value{new(proof.SignedCharter), new(proof.Anchor)} {
+				for _, shared := range []codec.Value{new(proof.SignedCharter), new(proof.Anchor), new(boundAnchor)} {
 					if e := epochOf(shared); codec.Decode(value, shared) == nil && len(s.note(bridgeKey(&e.Epoch)).value) == 0 {
 						epochs = append(epochs, e)
 					}

@@ -84,6 +84,7 @@ type source struct {
 	log           *seglog.Log
 	signedCharter *proof.SignedCharter
 	stampAnchor   *proof.Anchor
+	stampHorizon  *proof.Horizon
 }
 
 func (s *Store) find(ref proof.Ref) (source, error) {
@@ -105,7 +106,7 @@ func (s *Store) findProof(ref proof.Ref) (source, error) {
 func (s *Store) provenSource(r row) source {
 	src := source{row: r, proven: true, log: s.log, signedCharter: lookup[proof.SignedCharter](s, r.charter)}
 	if r.anchor != 0 {
-		src.stampAnchor = lookup[proof.Anchor](s, r.anchor)
+		src.stampAnchor, src.stampHorizon = s.lookupStamp(&src.signedCharter.Charter, r.anchor)
 	}
 	return src
 }
@@ -251,6 +252,9 @@ func (src source) proof() (*proof.Proof, error) {
 	p := &proof.Proof{Proposal: r.proposal, Votes: r.votes, Charter: *src.signedCharter}
 	if src.stampAnchor != nil {
 		p.Stamp = &proof.Stamp{Path: r.standing.path, Anchor: *src.stampAnchor}
+	}
+	if src.stampHorizon != nil {
+		p.Stamp.Horizon = *src.stampHorizon
 	}
 	return p, nil
 }

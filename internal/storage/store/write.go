@@ -145,7 +145,7 @@ func (s *Store) addProof(v proof.Verified, bytes []byte) (err error) {
 	}
 	if p.Stamp != nil {
 		r.standing.path = p.Stamp.Path
-		if r.standing.anchor, err = s.intern(&p.Stamp.Anchor, reserve); err != nil {
+		if r.standing.anchor, err = s.internStamp(&p.Charter.Charter, p.Stamp, reserve); err != nil {
 			return err
 		}
 	}
@@ -221,6 +221,7 @@ func (s *Store) rival(of proof.Ref) *Entry {
 
 // SetStamp attaches a stamp, whose anchor the caller has verified, to a revision
 // that has no timely one. A stamp that came too late marks it unanchored.
+// Under a charter that Closes such a stamp is kept, since nothing else would show that to others.
 func (s *Store) SetStamp(ref proof.Ref, stamp *proof.Stamp) error {
 	return s.update(func() error {
 		if s.revision(ref).stamped {
@@ -234,14 +235,15 @@ func (s *Store) SetStamp(ref proof.Ref, stamp *proof.Stamp) error {
 		if stamp.Anchor.Path.Root(proof.BatchLeaf(stamp.Path.Root(p.StampLeaf()))) != stamp.Anchor.Epoch.Root {
 			return fmt.Errorf("%v: %w", ref, ErrStamp)
 		}
-		if stamp.Anchor.Epoch.Time >= p.Charter.Expires {
+		inTime := stamp.InTime(&p.Charter.Charter)
+		if !inTime && !p.Charter.Closes {
 			return s.markUnanchored(ref)
 		}
-		anchor, err := s.intern(&stamp.Anchor, s.writer.reserveFor(nil))
+		anchor, err := s.internStamp(&p.Charter.Charter, stamp, s.writer.reserveFor(nil))
 		if err != nil {
 			return err
 		}
-		return s.amend(ref, standing{anchor: anchor, path: stamp.Path, stamped: true})
+		return s.amend(ref, standing{anchor: anchor, path: stamp.Path, stamped: inTime, unanchored: !inTime})
 	})
 }
 

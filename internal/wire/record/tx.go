@@ -54,6 +54,7 @@ var bodies = map[Kind]func() Body{
 	KindEnrol:    func() Body { return new(Enrol) },
 	KindLeave:    func() Body { return new(Leave) },
 	KindDepart:   func() Body { return new(Depart) },
+	KindDated:    func() Body { return new(Dated) },
 	KindReady:    func() Body { return new(Ready) },
 	KindRegister: func() Body { return new(Register) },
 	KindFork:     func() Body { return new(Fork) },
