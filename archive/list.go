@@ -32,14 +32,14 @@ type Summary struct {
 	Date              proof.Time
 	Revision          proof.Revision
 
-	Fresh, Anchored, Forked, Gap bool // as in [client.Block]
+	Fresh, Anchored, Undated, Forked, Gap bool // as in [client.Block]
 }
 
 // Summary returns what a list would say of f.
 func (f *Folder) Summary() Summary {
 	s := Summary{Counts: f.Counts, Name: f.Name, Title: f.Title, Note: f.Note, Date: f.Date}
 	if b := f.Block; b != nil {
-		s.Revision, s.Fresh, s.Anchored, s.Forked, s.Gap = b.Revision, b.Fresh, b.Anchored, b.Forked, b.Gap
+		s.Revision, s.Fresh, s.Anchored, s.Undated, s.Forked, s.Gap = b.Revision, b.Fresh, b.Anchored, b.Undated, b.Forked, b.Gap
 	}
 	return s
 }

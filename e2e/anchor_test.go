@@ -10,24 +10,47 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// awaitExpiry waits until the cabal's charter has expired, and a later one is in force.
-func (c *cabal) awaitExpiry(name string) {
+// atBothLevels runs a test where charters expire in seconds, and where they never expire but are closed by horizons.
+func atBothLevels(t *testing.T, peers int, test func(*testing.T, *network)) {
+	t.Parallel()
+	expiring := plan(peers)
+	expiring.Rules, expiring.Timing.Charter = int(record.Level4), 8*second
+	t.Run("expiry", func(t *testing.T) { test(t, start(t, expiring)) })
+	t.Run("horizon", func(t *testing.T) { test(t, start(t, plan(peers))) })
+}
+
+// retire waits until a later charter than the cabal's is in force, and stamps come too late for the cabal's.
+func (c *cabal) retire(name string) {
 	c.t.Helper()
+	if c.charter.Closes {
+		c.members[6].Stop()
+		c.Must(c.members[6].Start())
+		block := proof.NewBlockID(c.Owner.Key(), name)
+		c.Eventually("the term is closed", func() bool {
+			return all(c.members, func(m *testbed.Node) bool {
+				head, err := testbed.Ask[*wire.Head](c.t.Context(), c.Bed, m.Contact, &wire.Query{Block: block})
+				return err == nil && (head.Horizon > c.charter.Term || head.Term > c.charter.Term && c.network.charter(name).Seat(m.ID) < 0)
+			})
+		})
+		return
+	}
 	c.Eventually("the charter has expired", func() bool {
 		return c.network.charter(name).Anchor.Epoch.Time > c.charter.Expires && time.Now().After(c.charter.Expires.Std())
 	})
 }
 
 func TestProofNeverStampedIsAcceptedServedAsUnanchoredAndReported(t *testing.T) {
-	p := plan(7)
-	p.Timing.Charter = 8 * second
-	n := start(t, p)
+	atBothLevels(t, 7, proofNeverStamped)
+}
+
+func proofNeverStamped(t *testing.T, n *network) {
 	c := n.conspire("atlas")
 	found := c.prove("atlas", 1, "committed, and then lost from sight", 0)
-	c.awaitExpiry("atlas")
+	c.retire("atlas")
 
 	n.hand(c.members[0], found)
 	n.awaitCopies(&found.Proof)
@@ -38,8 +61,8 @@ func TestProofNeverStampedIsAcceptedServedAsUnanchoredAndReported(t *testing.T) 
 	n.Eventually("every member has stamped since", func() bool {
 		return all(c.members, func(m *testbed.Node) bool { return n.entry(m, later.Proof).Stamped })
 	})
-	if n.read(&found.Proof, client.GetOptions{Strict: true}).Anchored {
-		t.Error("it is served as anchored")
+	if !n.read(&found.Proof, client.GetOptions{Strict: true}).Unanchored() {
+		t.Error("it is not served as unanchored")
 	}
 
 	// Findings are durable.
@@ -51,16 +74,17 @@ func TestProofNeverStampedIsAcceptedServedAsUnanchoredAndReported(t *testing.T) 
 }
 
 func TestRetiredKeysNeverPassAsAnchoredNorOutrankALaterTerm(t *testing.T) {
-	p := plan(8)
-	p.Timing.Charter = 8 * second
-	n := start(t, p)
+	atBothLevels(t, 8, retiredKeys)
+}
+
+func retiredKeys(t *testing.T, n *network) {
 	early, c := n.save("almanac", "early"), n.conspire("almanac")
 	c.charter = &early.Proof.Charter
 	n.Eventually("the early write is stamped", func() bool {
 		return all(c.members, func(m *testbed.Node) bool { return n.entry(m, early.Proof).Stamped })
 	})
 	early = n.read(early.Proof, client.GetOptions{})
-	c.awaitExpiry("atlas")
+	c.retire("atlas")
 	later := n.save("atlas", "later")
 
 	backdated := c.prove("atlas", 1<<62, "backdated", 0)
@@ -68,7 +92,14 @@ func TestRetiredKeysNeverPassAsAnchoredNorOutrankALaterTerm(t *testing.T) {
 	_, link := n.turn(n.spares("atlas")[0])
 	var late *proof.Stamp
 	n.Eventually("the stewards stamp it", func() bool {
-		late, _ = council.Stamp(link, verifier, proof.NewTree([]proof.Hash{backdated.Proof.StampLeaf()}).Root())
+		var blocks []proof.BlockID
+		if c.charter.Closes {
+			blocks = append(blocks, backdated.Proof.Proposal.Block())
+		}
+		var horizons []proof.Horizon
+		if late, horizons, _ = council.Stamp(link, verifier, backdated.Proof.StampLeaf(), blocks); len(horizons) > 0 {
+			late.Horizon = horizons[0]
+		}
 		return late != nil
 	})
 	stamped := func(stamp *proof.Stamp) *wire.Copy {
@@ -99,8 +130,8 @@ func TestRetiredKeysNeverPassAsAnchoredNorOutrankALaterTerm(t *testing.T) {
 	}
 	n.awaitCopies(&backdated.Proof)
 	n.read(later.Proof, client.GetOptions{})
-	if n.read(&backdated.Proof, client.GetOptions{Revision: backdated.Proof.Proposal.Revision}).Anchored {
-		t.Error("the backdated revision is served as anchored")
+	if !n.read(&backdated.Proof, client.GetOptions{Revision: backdated.Proof.Proposal.Revision}).Unanchored() {
+		t.Error("the backdated revision is not served as unanchored")
 	}
 
 	// Nor does it displace an anchored rival, even with the lower hash.
@@ -113,6 +144,29 @@ func TestRetiredKeysNeverPassAsAnchoredNorOutrankALaterTerm(t *testing.T) {
 	}
 	if got := n.read(early.Proof, client.GetOptions{}); !got.Anchored {
 		t.Error("the early write has lost its anchor")
+	}
+}
+
+// Without stewards nobody can get a stamp, late or not, so the members' heads alone must tell the two apart.
+func TestReadersTellAYoungProofFromABackdatedOneThoughNeitherHasAStamp(t *testing.T) {
+	p := plan(7)
+	p.Timing.Lease, p.Timing.Handover, p.Timing.Release = 6*second, 8*second, 8*second
+	n := start(t, p)
+	c := n.conspire("atlas")
+	c.retire("atlas")
+	young, backdated := n.save("almanac", "young"), c.prove("atlas", 1, "backdated", 0)
+	n.kill(n.Stewards()...)
+	for _, m := range c.members {
+		n.hand(m, backdated)
+	}
+	if got := n.read(&backdated.Proof, client.GetOptions{}); got.Proof.Stamp != nil || !got.Unanchored() {
+		t.Errorf("the backdated revision is read with the stamp %v, and unanchored = %v", got.Proof.Stamp, got.Unanchored())
+	}
+	if log, err := n.NewClient().Log(t.Context(), "atlas"); err != nil || !log[0].Unanchored() {
+		t.Errorf("the log does not mark the backdated revision (%v)", err)
+	}
+	if got := n.read(young.Proof, client.GetOptions{}); !young.Anchored || got.Unanchored() || got.Fresh && !got.Anchored {
+		t.Errorf("the young revision is anchored = %v as written, and is read as %+v", young.Anchored, got)
 	}
 }
 

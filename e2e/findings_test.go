@@ -40,12 +40,13 @@ func TestAForkThatIsFoundWhileTheStewardsAreDownStillEvictsItsSigners(t *testing
 // The members acknowledge an unanchored proof, and the power fails everywhere just after.
 func TestAnUnanchoredAcceptanceIsReportedThoughThePowerFailsJustAfter(t *testing.T) {
 	slow.Test(t)
-	p := plan(7)
-	p.Timing.Charter = 8 * second
-	n := start(t, p)
+	atBothLevels(t, 7, unanchoredThenPowerCut)
+}
+
+func unanchoredThenPowerCut(t *testing.T, n *network) {
 	c := n.conspire("atlas")
 	found := c.prove("atlas", 1, "committed, and then lost from sight", 0)
-	c.awaitExpiry("atlas")
+	c.retire("atlas")
 	n.awaitCopies(n.Put("almanac", content("ordinary")).Proof)
 
 	n.kill(n.Stewards()...)

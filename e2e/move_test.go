@@ -236,13 +236,14 @@ func (s stopper) Go(to proof.Contact, request wire.Message, timeout time.Duratio
 // Promise 4: unanchored acceptances are reported, never patched over.
 func TestAMoveDoesNotAnchorAnUnanchoredRevisionInSilence(t *testing.T) {
 	slow.Test(t)
-	p := plan(7)
-	p.Timing.Charter = 8 * second
-	n := start(t, p)
+	atBothLevels(t, 7, moveOfUnanchored)
+}
+
+func moveOfUnanchored(t *testing.T, n *network) {
 	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
 	c := n.conspire("atlas")
 	backdated := c.prove("atlas", 1, "backdated", 0)
-	c.awaitExpiry("atlas")
+	c.retire("atlas")
 	n.hand(c.members[0], backdated)
 	n.awaitCopies(&backdated.Proof)
 	if n.read(&backdated.Proof, client.GetOptions{}).Anchored {

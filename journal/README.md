@@ -44,7 +44,6 @@ A bug's name gives the area or the check in which it was found.
 Most of these were tried in vain, or only in part. Each file says what was tried, or that nothing was, and [the README](../README.md#known-issues) says what to do meanwhile.
 
 - [repair-60](bugs/repair-60.md): After more than f faults in a cohort, a proof that was held back can pass for a loss
-- [stewards-21](bugs/stewards-21.md): After the stewards' clocks leap, retired members have longer to backdate a proof
 - [stewards-24](bugs/stewards-24.md): A restored steward and a liar can decide a block again, if neither an honest steward nor most peers can show it
 - [stewards-135](bugs/stewards-135.md): Stewards whose disks take no writes can forget the last two leases' marks, so a recent backup passes
 - [archive-214](bugs/archive-214.md): A first `move` that reaches only members who missed a prune publishes the pruned revisions
@@ -97,7 +96,7 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 | reads | [1](bugs/reads-1.md), [3](bugs/reads-3.md), [4](bugs/reads-4.md), [5](bugs/reads-5.md), [6](bugs/reads-6.md), [7](bugs/reads-7.md), [8](bugs/reads-8.md), [9](bugs/reads-9.md), [10](bugs/reads-10.md), [20](bugs/reads-20.md), [21](bugs/reads-21.md), [30](bugs/reads-30.md), [40](bugs/reads-40.md), [50](bugs/reads-50.md), [51](bugs/reads-51.md), [52](bugs/reads-52.md), [53](bugs/reads-53.md), [54](bugs/reads-54.md), [60](bugs/reads-60.md), [61](bugs/reads-61.md), [62](bugs/reads-62.md) |
 | repair | [1](bugs/repair-1.md), [2](bugs/repair-2.md), [3](bugs/repair-3.md), [4](bugs/repair-4.md), [5](bugs/repair-5.md), [6](bugs/repair-6.md), [7](bugs/repair-7.md), [8](bugs/repair-8.md), [9](bugs/repair-9.md), [10](bugs/repair-10.md), [11](bugs/repair-11.md), [12](bugs/repair-12.md), [13](bugs/repair-13.md), [14](bugs/repair-14.md), [15](bugs/repair-15.md), [16](bugs/repair-16.md), [17](bugs/repair-17.md), [18](bugs/repair-18.md), [19](bugs/repair-19.md), [20](bugs/repair-20.md), [21](bugs/repair-21.md), [22](bugs/repair-22.md), [23](bugs/repair-23.md), [24](bugs/repair-24.md), [25](bugs/repair-25.md), [26](bugs/repair-26.md), [27](bugs/repair-27.md), [28](bugs/repair-28.md), [29](bugs/repair-29.md), [30](bugs/repair-30.md), [31](bugs/repair-31.md), [32](bugs/repair-32.md), [33](bugs/repair-33.md), [34](bugs/repair-34.md), [35](bugs/repair-35.md), [36](bugs/repair-36.md), [37](bugs/repair-37.md), [38](bugs/repair-38.md), [39](bugs/repair-39.md), [40](bugs/repair-40.md), [41](bugs/repair-41.md), [42](bugs/repair-42.md), [50](bugs/repair-50.md), [51](bugs/repair-51.md), [52](bugs/repair-52.md), [53](bugs/repair-53.md), [70](bugs/repair-70.md), [71](bugs/repair-71.md), [80](bugs/repair-80.md), [81](bugs/repair-81.md), [90](bugs/repair-90.md), [91](bugs/repair-91.md), [92](bugs/repair-92.md), [93](bugs/repair-93.md), [100](bugs/repair-100.md), [110](bugs/repair-110.md), [120](bugs/repair-120.md), [121](bugs/repair-121.md), [122](bugs/repair-122.md), [130](bugs/repair-130.md), [131](bugs/repair-131.md), [132](bugs/repair-132.md), [133](bugs/repair-133.md), [140](bugs/repair-140.md), [141](bugs/repair-141.md), [150](bugs/repair-150.md), [151](bugs/repair-151.md), [170](bugs/repair-170.md), [171](bugs/repair-171.md), [172](bugs/repair-172.md), [173](bugs/repair-173.md), [180](bugs/repair-180.md), [181](bugs/repair-181.md), [190](bugs/repair-190.md) |
 | sim | [1](bugs/sim-1.md), [2](bugs/sim-2.md), [3](bugs/sim-3.md), [4](bugs/sim-4.md), [5](bugs/sim-5.md), [6](bugs/sim-6.md), [7](bugs/sim-7.md), [8](bugs/sim-8.md), [9](bugs/sim-9.md), [10](bugs/sim-10.md), [11](bugs/sim-11.md), [12](bugs/sim-12.md), [13](bugs/sim-13.md), [14](bugs/sim-14.md), [20](bugs/sim-20.md), [21](bugs/sim-21.md), [22](bugs/sim-22.md), [23](bugs/sim-23.md), [24](bugs/sim-24.md), [25](bugs/sim-25.md) |
-| stewards | [1](bugs/stewards-1.md), [2](bugs/stewards-2.md), [3](bugs/stewards-3.md), [4](bugs/stewards-4.md), [5](bugs/stewards-5.md), [6](bugs/stewards-6.md), [7](bugs/stewards-7.md), [8](bugs/stewards-8.md), [9](bugs/stewards-9.md), [10](bugs/stewards-10.md), [11](bugs/stewards-11.md), [12](bugs/stewards-12.md), [13](bugs/stewards-13.md), [14](bugs/stewards-14.md), [15](bugs/stewards-15.md), [16](bugs/stewards-16.md), [17](bugs/stewards-17.md), [18](bugs/stewards-18.md), [19](bugs/stewards-19.md), [20](bugs/stewards-20.md), [22](bugs/stewards-22.md), [25](bugs/stewards-25.md), [26](bugs/stewards-26.md), [27](bugs/stewards-27.md), [28](bugs/stewards-28.md), [29](bugs/stewards-29.md), [30](bugs/stewards-30.md), [31](bugs/stewards-31.md), [32](bugs/stewards-32.md), [33](bugs/stewards-33.md), [34](bugs/stewards-34.md), [35](bugs/stewards-35.md), [36](bugs/stewards-36.md), [37](bugs/stewards-37.md), [38](bugs/stewards-38.md), [39](bugs/stewards-39.md), [45](bugs/stewards-45.md), [50](bugs/stewards-50.md), [51](bugs/stewards-51.md), [52](bugs/stewards-52.md), [53](bugs/stewards-53.md), [54](bugs/stewards-54.md), [55](bugs/stewards-55.md), [60](bugs/stewards-60.md), [61](bugs/stewards-61.md), [62](bugs/stewards-62.md), [63](bugs/stewards-63.md), [70](bugs/stewards-70.md), [71](bugs/stewards-71.md), [72](bugs/stewards-72.md), [80](bugs/stewards-80.md), [90](bugs/stewards-90.md), [91](bugs/stewards-91.md), [100](bugs/stewards-100.md), [101](bugs/stewards-101.md), [102](bugs/stewards-102.md), [103](bugs/stewards-103.md), [110](bugs/stewards-110.md), [111](bugs/stewards-111.md), [112](bugs/stewards-112.md), [113](bugs/stewards-113.md), [114](bugs/stewards-114.md), [115](bugs/stewards-115.md), [120](bugs/stewards-120.md), [121](bugs/stewards-121.md), [122](bugs/stewards-122.md), [130](bugs/stewards-130.md), [131](bugs/stewards-131.md), [132](bugs/stewards-132.md), [133](bugs/stewards-133.md), [134](bugs/stewards-134.md) |
+| stewards | [1](bugs/stewards-1.md), [2](bugs/stewards-2.md), [3](bugs/stewards-3.md), [4](bugs/stewards-4.md), [5](bugs/stewards-5.md), [6](bugs/stewards-6.md), [7](bugs/stewards-7.md), [8](bugs/stewards-8.md), [9](bugs/stewards-9.md), [10](bugs/stewards-10.md), [11](bugs/stewards-11.md), [12](bugs/stewards-12.md), [13](bugs/stewards-13.md), [14](bugs/stewards-14.md), [15](bugs/stewards-15.md), [16](bugs/stewards-16.md), [17](bugs/stewards-17.md), [18](bugs/stewards-18.md), [19](bugs/stewards-19.md), [20](bugs/stewards-20.md), [21](bugs/stewards-21.md), [22](bugs/stewards-22.md), [25](bugs/stewards-25.md), [26](bugs/stewards-26.md), [27](bugs/stewards-27.md), [28](bugs/stewards-28.md), [29](bugs/stewards-29.md), [30](bugs/stewards-30.md), [31](bugs/stewards-31.md), [32](bugs/stewards-32.md), [33](bugs/stewards-33.md), [34](bugs/stewards-34.md), [35](bugs/stewards-35.md), [36](bugs/stewards-36.md), [37](bugs/stewards-37.md), [38](bugs/stewards-38.md), [39](bugs/stewards-39.md), [45](bugs/stewards-45.md), [50](bugs/stewards-50.md), [51](bugs/stewards-51.md), [52](bugs/stewards-52.md), [53](bugs/stewards-53.md), [54](bugs/stewards-54.md), [55](bugs/stewards-55.md), [60](bugs/stewards-60.md), [61](bugs/stewards-61.md), [62](bugs/stewards-62.md), [63](bugs/stewards-63.md), [70](bugs/stewards-70.md), [71](bugs/stewards-71.md), [72](bugs/stewards-72.md), [80](bugs/stewards-80.md), [90](bugs/stewards-90.md), [91](bugs/stewards-91.md), [100](bugs/stewards-100.md), [101](bugs/stewards-101.md), [102](bugs/stewards-102.md), [103](bugs/stewards-103.md), [110](bugs/stewards-110.md), [111](bugs/stewards-111.md), [112](bugs/stewards-112.md), [113](bugs/stewards-113.md), [114](bugs/stewards-114.md), [115](bugs/stewards-115.md), [120](bugs/stewards-120.md), [121](bugs/stewards-121.md), [122](bugs/stewards-122.md), [130](bugs/stewards-130.md), [131](bugs/stewards-131.md), [132](bugs/stewards-132.md), [133](bugs/stewards-133.md), [134](bugs/stewards-134.md) |
 | store | [1](bugs/store-1.md), [2](bugs/store-2.md), [4](bugs/store-4.md), [5](bugs/store-5.md), [6](bugs/store-6.md), [7](bugs/store-7.md), [8](bugs/store-8.md), [9](bugs/store-9.md), [10](bugs/store-10.md), [11](bugs/store-11.md), [12](bugs/store-12.md), [13](bugs/store-13.md), [14](bugs/store-14.md), [17](bugs/store-17.md), [18](bugs/store-18.md), [20](bugs/store-20.md), [21](bugs/store-21.md), [22](bugs/store-22.md), [23](bugs/store-23.md), [24](bugs/store-24.md), [30](bugs/store-30.md), [31](bugs/store-31.md), [32](bugs/store-32.md), [40](bugs/store-40.md), [41](bugs/store-41.md), [50](bugs/store-50.md), [51](bugs/store-51.md), [52](bugs/store-52.md), [53](bugs/store-53.md), [54](bugs/store-54.md), [55](bugs/store-55.md), [60](bugs/store-60.md), [70](bugs/store-70.md), [80](bugs/store-80.md), [90](bugs/store-90.md), [110](bugs/store-110.md), [111](bugs/store-111.md), [112](bugs/store-112.md), [114](bugs/store-114.md), [115](bugs/store-115.md), [120](bugs/store-120.md), [121](bugs/store-121.md), [130](bugs/store-130.md), [140](bugs/store-140.md) |
 | transport | [1](bugs/transport-1.md), [2](bugs/transport-2.md), [3](bugs/transport-3.md), [4](bugs/transport-4.md), [5](bugs/transport-5.md), [6](bugs/transport-6.md), [7](bugs/transport-7.md), [8](bugs/transport-8.md), [9](bugs/transport-9.md), [10](bugs/transport-10.md), [11](bugs/transport-11.md), [12](bugs/transport-12.md), [13](bugs/transport-13.md), [14](bugs/transport-14.md), [15](bugs/transport-15.md), [16](bugs/transport-16.md), [17](bugs/transport-17.md), [18](bugs/transport-18.md), [19](bugs/transport-19.md), [20](bugs/transport-20.md), [21](bugs/transport-21.md), [22](bugs/transport-22.md), [23](bugs/transport-23.md), [24](bugs/transport-24.md), [25](bugs/transport-25.md), [26](bugs/transport-26.md), [27](bugs/transport-27.md), [28](bugs/transport-28.md), [29](bugs/transport-29.md), [30](bugs/transport-30.md), [40](bugs/transport-40.md), [41](bugs/transport-41.md), [42](bugs/transport-42.md), [43](bugs/transport-43.md), [44](bugs/transport-44.md), [45](bugs/transport-45.md), [46](bugs/transport-46.md), [47](bugs/transport-47.md), [48](bugs/transport-48.md), [49](bugs/transport-49.md), [50](bugs/transport-50.md), [51](bugs/transport-51.md), [60](bugs/transport-60.md), [62](bugs/transport-62.md), [63](bugs/transport-63.md), [64](bugs/transport-64.md), [65](bugs/transport-65.md), [70](bugs/transport-70.md), [80](bugs/transport-80.md), [90](bugs/transport-90.md), [110](bugs/transport-110.md), [130](bugs/transport-130.md), [140](bugs/transport-140.md), [160](bugs/transport-160.md), [170](bugs/transport-170.md), [172](bugs/transport-172.md), [180](bugs/transport-180.md), [190](bugs/transport-190.md), [191](bugs/transport-191.md), [200](bugs/transport-200.md), [220](bugs/transport-220.md) |
 | verdict | [1](bugs/verdict-1.md), [2](bugs/verdict-2.md), [3](bugs/verdict-3.md), [4](bugs/verdict-4.md), [5](bugs/verdict-5.md), [6](bugs/verdict-6.md), [7](bugs/verdict-7.md), [8](bugs/verdict-8.md), [9](bugs/verdict-9.md), [10](bugs/verdict-10.md), [11](bugs/verdict-11.md), [12](bugs/verdict-12.md), [13](bugs/verdict-13.md), [14](bugs/verdict-14.md), [15](bugs/verdict-15.md), [16](bugs/verdict-16.md), [17](bugs/verdict-17.md), [18](bugs/verdict-18.md), [19](bugs/verdict-19.md), [20](bugs/verdict-20.md), [21](bugs/verdict-21.md), [22](bugs/verdict-22.md), [23](bugs/verdict-23.md), [24](bugs/verdict-24.md), [25](bugs/verdict-25.md), [26](bugs/verdict-26.md), [27](bugs/verdict-27.md), [28](bugs/verdict-28.md), [29](bugs/verdict-29.md), [30](bugs/verdict-30.md), [40](bugs/verdict-40.md), [50](bugs/verdict-50.md), [60](bugs/verdict-60.md), [70](bugs/verdict-70.md), [80](bugs/verdict-80.md), [81](bugs/verdict-81.md), [90](bugs/verdict-90.md), [91](bugs/verdict-91.md), [92](bugs/verdict-92.md), [93](bugs/verdict-93.md), [94](bugs/verdict-94.md), [100](bugs/verdict-100.md), [101](bugs/verdict-101.md), [102](bugs/verdict-102.md), [103](bugs/verdict-103.md), [110](bugs/verdict-110.md), [111](bugs/verdict-111.md), [120](bugs/verdict-120.md), [121](bugs/verdict-121.md), [130](bugs/verdict-130.md), [131](bugs/verdict-131.md), [140](bugs/verdict-140.md), [141](bugs/verdict-141.md), [160](bugs/verdict-160.md), [161](bugs/verdict-161.md), [162](bugs/verdict-162.md), [163](bugs/verdict-163.md), [170](bugs/verdict-170.md), [171](bugs/verdict-171.md), [172](bugs/verdict-172.md), [173](bugs/verdict-173.md), [180](bugs/verdict-180.md) |

@@ -3,6 +3,8 @@
 **What ships.** The ledger's timers go by a running time that stewards count on monotonic clocks. Wall clocks enter only as each steward's signed report, and decide only when a new charter expires and whether an invitation has.
 An epoch's date follows them with care: never back, and over a long leap only after half a charter's life. Peers judge no proof for good by their own clocks, and transport certificates are valid at any time.
 
+Since level 5 [no date decides whether a proof is anchored](anchoring.md). The care over dates remains for older charters, for the replay of older blocks, and because an epoch that is dated years ahead would make every later route look expired.
+
 The figures here are from `b1b6fac` or an earlier commit.
 
 ## The problem
@@ -70,7 +72,7 @@ Shifting the clock inside the programs alone made nodes stop answering datagrams
 
 ## What is left
 
-- A reader whose own clock is ahead by more than a charter has left calls unstamped proofs unanchored, and searches for a route at every call.
-- The ledger follows a long leap only if [most peers show it too](bugs/stewards-32.md). If they do, the charters issued meanwhile expire as far ahead, and their retired members [could backdate a proof](bugs/stewards-21.md) for that long.
+- A reader whose own clock is ahead by more than a charter has left calls unstamped proofs from level 4 unanchored, and searches for a route at every call.
+- The ledger follows a long leap only if [most peers show it too](bugs/stewards-32.md). If they do, the charters issued meanwhile expire as far ahead, and a client may go by their routes for that long. It no longer lets their members [backdate a proof](bugs/stewards-21.md).
 - After a real outage of over an eighth of a charter's life, stamps are dated early by its length, for half a charter's life.
 - If three stewards of four set their clocks back, an invitation that has expired with uses left works again, until the ledger has forgotten it or a later one.

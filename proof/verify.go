@@ -61,13 +61,16 @@ func (v Verified) IsZero() bool       { return v.proof == nil }
 func (v Verified) Stamped() bool { return v.stamped }
 
 // Outranks reports whether v is served in preference to o: the newer revision,
-// and between two sides of a fork the one with the better verdict, then the lower hash.
+// and between two sides of a fork the better verdict, then a timely stamp, then the lower hash.
 func (v Verified) Outranks(o Verified) bool {
 	if v.ref.Revision != o.ref.Revision {
 		return v.ref.Revision.After(o.ref.Revision)
 	}
 	if v.verdict != o.verdict {
 		return v.verdict > o.verdict
+	}
+	if v.stamped != o.stamped {
+		return v.stamped
 	}
 	return v.ref.Hash.Compare(o.ref.Hash) < 0
 }

@@ -1,6 +1,6 @@
 # stewards-32: Wrong clocks at the stewards alone made charters that last for years
 
-Status: fixed. What remains is [stewards-21](stewards-21.md).
+Status: fixed. What remained was [stewards-21](stewards-21.md).
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 

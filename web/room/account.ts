@@ -20,7 +20,7 @@ export function whenSaved({ notBefore, notAfter }: Proven, writersDate?: bigint)
   const from = notBefore !== undefined && `after ${moment(notBefore)}`;
   const to = notAfter !== undefined && `before ${moment(notAfter)}`;
   return section("When it was saved",
-    p(from || to ? `The network’s stewards vouch that it was saved ${[from, to].filter(Boolean).join(", and ")}.` : "Nobody whom this page trusts vouches for a date.", !to && " The proof does not yet have their stamp, which will narrow that down."),
+    p(from || to ? `The network’s stewards vouch that it was saved ${[from, to].filter(Boolean).join(", and ")}.` : "Nobody whom this page trusts vouches for a date.", !to && " The proof is not yet dated: until it has their stamp, nothing shows that it was made while its signers held office."),
     writersDate !== undefined && soft(`Its writer’s own clock said ${moment(writersDate)}.`),
   );
 }

@@ -84,7 +84,7 @@ test("they agree on forged proofs", (t) =>
   compare(t, many((f) => {
     f.genesis(0);
     return { proof: f.proof(0.015, v.utf8(f.pick(["content", "content", ""]))), genesis: f.genesisFile(), now: f.now };
-  }), "anchored", "unanchored", "invalid"));
+  }), "anchored", "undated", "unanchored", "invalid"));
 
 for (const first of [false, true]) {
   test(`they agree on forged receipts in the ${first ? "first" : "present"} format`, (t) =>

@@ -135,15 +135,26 @@ export class Forger {
   /** genesisFile writes the genesis again, since making a bridge changes the history in a succession. */
   genesisFile = () => "";
 
-  private path(leaf: Bytes) {
-    const siblings = this.slips() ? Array.from({ length: 40 + this.below(2) }, () => this.random(32)) : this.some(2, () => this.random(32));
-    const left = BigInt(this.below(2 ** siblings.length));
-    const root = siblings.reduce((h, s, i) => sha256(concat(Uint8Array.of(1), ...((left >> BigInt(i)) & 1n ? [s, h] : [h, s]))), leaf);
-    return { root, encoded: concat(this.list(siblings), this.uint(left)) };
+  /** path ends with the sibling `last` on its left, if there is one. */
+  private path(leaf: Bytes, last?: Bytes) {
+    const siblings: Bytes[] = this.slips() ? Array.from({ length: 40 + this.below(2) }, () => this.random(32)) : this.some(2, () => this.random(32));
+    let left = BigInt(this.below(2 ** siblings.length));
+    if (last) left |= 1n << BigInt(siblings.push(last) - 1);
+    const climb = (some: Bytes[]) => some.reduce((h, s, i) => sha256(concat(Uint8Array.of(1), ...((left >> BigInt(i)) & 1n ? [s, h] : [h, s]))), leaf);
+    return { root: climb(siblings), below: climb(siblings.slice(0, -1)), encoded: concat(this.list(siblings), this.uint(left)) };
   }
 
-  private anchor(leaf: Bytes, c: number, number: number): Bytes {
-    const path = this.path(leaf);
+  /** stamp puts a batch in an epoch. With a horizon, the batch is the left child of the epoch's root, and that the right. */
+  private stamp(commit: Bytes, horizon?: Bytes): Bytes[] {
+    const [path, c] = [this.path(digest("commit", commit)), this.below(this.councils.length)];
+    const batch = digest("stamps", path.root);
+    if (!horizon) return [path.encoded, this.anchor(this.path(batch), c, this.councils[c].from + 50)];
+    const beside = this.path(digest("horizon", horizon), batch);
+    const up = { root: beside.root, encoded: concat(this.list([beside.below]), this.uint(0)) };
+    return [path.encoded, this.anchor(up, c, this.councils[c].from + 50), horizon, beside.encoded];
+  }
+
+  private anchor(path: { root: Bytes; encoded: Bytes }, c: number, number: number): Bytes {
     const epoch = concat(this.fixed(this.network), this.uint(number), this.uint(c), this.uint(this.now + this.below(5) - 3), this.fixed(path.root), this.random(32));
     const bridge = this.path(digest("epoch", epoch));
     if (this.councils[c + 1] && this.below(2)) this.councils[c + 1].history = bridge.root;
@@ -159,8 +170,10 @@ export class Forger {
     const bits = BigInt(this.slips() ? this.pick([25, 32, 64]) : this.pick([0, 1, 8, 9, 24]));
     const c = this.below(this.councils.length);
     const term = this.councils[c].from + (this.slips() ? this.pick([c ? -1 : 0, 0, 99, 100]) : 5);
+    const prefix = (length: bigint) => concat(this.uint(length), this.uint(BigInt("0x" + hex(block)) >> (256n - length)));
+    const closes = this.below(2);
     const charter = concat(
-      this.fixed(this.network), this.uint(bits), this.uint(BigInt("0x" + hex(block)) >> (256n - bits)), this.uint(term), this.uint(this.now + this.below(5) - 2),
+      this.fixed(this.network), prefix(bits), this.uint(term), this.uint((BigInt(closes) << 63n) + BigInt(this.now + this.below(5) - 2)),
       leb128(members.length), ...members.map((m) => concat(this.fixed(m.key), this.fixed(m.key), this.random(8))), this.random(32), this.uint(1), this.uint(0), this.uint(0),
     );
     const revision = (term: number, seq: number) => concat(this.uint(term), this.uint(seq));
@@ -171,12 +184,10 @@ export class Forger {
     const change = concat(this.random(16), this.uint(content.length), this.fixed(blake3(content)), this.bool(deleted), this.bool(true), revision(term, 1), keepFrom);
     const hash = digest("proposal", bid, change);
     const commit = concat(bid, change, (this.slips() ? owner : writer).sign(hash), this.quorum(members, this.t, digest("vote", hash)));
-    const stamp = this.below(2) ? [] : [this.path(digest("commit", commit))];
-    const stamper = this.below(this.councils.length);
-    return concat(
-      utf8("LPP\x01"), commit, charter, this.anchor(digest("charter", charter), c, term), this.bool(stamp.length > 0),
-      ...stamp.flatMap((path) => [path.encoded, this.anchor(digest("stamps", path.root), stamper, this.councils[stamper].from + 50)]),
-    );
+    const anchor = this.anchor(this.path(digest("charter", charter)), c, term);
+    const horizon = !closes === this.slips() ? concat(prefix(BigInt(this.pick([0, 3, 24, 64]))), this.uint(Math.max(term + this.below(3) - 1, 0))) : undefined;
+    const stamp = this.below(3) ? this.stamp(commit, horizon) : [];
+    return concat(utf8("LPP\x01"), commit, charter, anchor, this.bool(stamp.length > 0), ...stamp);
   }
 
   private first = false;

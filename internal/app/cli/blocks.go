@@ -126,9 +126,10 @@ func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 			revisionResult
 			Fresh    bool `json:"fresh"`
 			Anchored bool `json:"anchored"`
+			Undated  bool `json:"undated,omitempty"`
 			Forked   bool `json:"forked"`
 			Gap      bool `json:"gap"`
-		}{resultOf(b), b.Fresh, b.Anchored, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
+		}{resultOf(b), b.Fresh, b.Anchored, b.Undated, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
 	})
 }
 
@@ -158,7 +159,7 @@ func doubtsOf(b *client.Block, asked revision) (doubts []string) {
 	} else if !b.Fresh && asked.IsZero() {
 		doubts = append(doubts, fmt.Sprintf("revision %v is unconfirmed: it is proven, but there may be a newer one", b.Revision))
 	}
-	if !b.Anchored {
+	if b.Unanchored() {
 		doubts = append(doubts, fmt.Sprintf("revision %v is unanchored: its proof is valid, but nothing shows when it was made", b.Revision))
 	}
 	if b.Forked {
@@ -195,7 +196,7 @@ func warnOfHistory(history []*client.Block) {
 		warn("this list is unconfirmed: each revision in it is proven, but others may be missing, newer or older")
 	}
 	for _, b := range history {
-		for _, doubt := range doubtsOf(&client.Block{Revision: b.Revision, Fresh: true, Anchored: b.Anchored, Forked: b.Forked}, revision{}) {
+		for _, doubt := range doubtsOf(&client.Block{Revision: b.Revision, Fresh: true, Anchored: b.Anchored, Undated: b.Undated, Forked: b.Forked}, revision{}) {
 			warn("%s", doubt)
 		}
 	}
@@ -221,7 +222,7 @@ func (g *globals) printHistory(history []*client.Block, confirmed bool) error {
 	}
 	results, lines := make([]result, len(history)), make([]string, len(history))
 	for i, b := range history {
-		results[i] = result{resultOf(b), !confirmed, !b.Anchored, b.Forked}
+		results[i] = result{resultOf(b), !confirmed, b.Unanchored(), b.Forked}
 		results[i].Gap = b.Gap || b.ListGap && i == len(history)-1
 		lines[i] = results[i].String()
 	}

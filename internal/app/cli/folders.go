@@ -38,6 +38,7 @@ type folderResult struct {
 type caveats struct {
 	Fresh    bool `json:"fresh"`
 	Anchored bool `json:"anchored"`
+	Undated  bool `json:"undated,omitempty"`
 	Forked   bool `json:"forked"`
 	Gap      bool `json:"gap,omitempty"`
 }
@@ -52,7 +53,7 @@ func describeSummary(s archive.Summary) folderResult {
 	if s.Revision.IsZero() { // it was a dry run
 		return r
 	}
-	r.caveats = &caveats{s.Fresh, s.Anchored, s.Forked, s.Gap}
+	r.caveats = &caveats{s.Fresh, s.Anchored, s.Undated, s.Forked, s.Gap}
 	if s.Date != 0 {
 		r.Time = jsonTime(s.Date.Std())
 	}

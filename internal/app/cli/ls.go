@@ -45,7 +45,7 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 // doubts returns a folder's caveats, or nil if there is nothing to beware of.
 func (cmd *lsCommand) doubts(folder *archive.Folder) *caveats {
 	c := describeFolder(folder).caveats
-	if (c.Fresh || !cmd.Revision.IsZero()) && c.Anchored && !c.Forked && !c.Gap {
+	if (c.Fresh || !cmd.Revision.IsZero()) && (c.Anchored || c.Undated) && !c.Forked && !c.Gap {
 		return nil
 	}
 	return c
@@ -64,7 +64,7 @@ func warnOfList(list *archive.List) {
 		warn("%q is left out: it has a newer format than this program knows, so upgrade", name)
 	}
 	for _, f := range list.Folders {
-		b := client.Block{Revision: f.Revision, Fresh: f.Fresh, Anchored: f.Anchored, Forked: f.Forked, Gap: f.Gap}
+		b := client.Block{Revision: f.Revision, Fresh: f.Fresh, Anchored: f.Anchored, Undated: f.Undated, Forked: f.Forked, Gap: f.Gap}
 		for _, doubt := range doubtsOf(&b, revision{}) {
 			warn("%q: %s", f.Name, doubt)
 		}

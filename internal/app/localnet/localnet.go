@@ -10,6 +10,7 @@
 package localnet
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -92,13 +93,14 @@ type Plan struct {
 	CohortSize, Threshold int
 	SeatsPerPeer          int
 	Timing                proof.Timing
+	Rules                 int // the ledger's level at the founding; zero for the newest
 }
 
 // DefaultPlan returns the usual cohorts and short timings, with cohorts
 // shrunk if there are too few peers to fill them.
 func DefaultPlan(peers, stewards int) Plan {
 	n := min(peers, 7)
-	return Plan{peers, stewards, n, n - (n-1)/3, 12, proof.LocalTiming()}
+	return Plan{Peers: peers, Stewards: stewards, CohortSize: n, Threshold: n - (n-1)/3, SeatsPerPeer: 12, Timing: proof.LocalTiming()}
 }
 
 // Open resumes the network in dir or, if there is none, founds one by plan.
@@ -155,7 +157,7 @@ func (n *Network) found(plan Plan) error {
 	n.Genesis = &proof.Genesis{
 		Name: "local", Created: proof.At(time.Now()), Inviters: []proof.Key{n.Owner.Key()},
 		CohortSize: plan.CohortSize, Threshold: plan.Threshold, FoundingPeers: plan.Peers,
-		SeatsPerPeer: plan.SeatsPerPeer, Timing: plan.Timing, Rules: ledger.Rules,
+		SeatsPerPeer: plan.SeatsPerPeer, Timing: plan.Timing, Rules: cmp.Or(plan.Rules, ledger.Rules),
 	}
 	for i := range plan.Stewards + plan.Peers {
 		role := Peer

@@ -139,7 +139,7 @@ func (b *Bed) found() (err error) {
 	b.Genesis = &proof.Genesis{
 		Name: "lab", Created: proof.At(cmp.Or(c.Created, time.Now())), Inviters: []proof.Key{b.Owner.Key()},
 		CohortSize: c.CohortSize, Threshold: c.Threshold, FoundingPeers: c.Peers,
-		SeatsPerPeer: c.SeatsPerPeer, Timing: c.Timing, Rules: ledger.Rules,
+		SeatsPerPeer: c.SeatsPerPeer, Timing: c.Timing, Rules: cmp.Or(c.Rules, ledger.Rules),
 	}
 	if err := localnet.Seal(b.Genesis, founders); err != nil {
 		return err

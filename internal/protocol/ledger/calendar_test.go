@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -107,26 +106,4 @@ func TestWrongClocksJudgeNoInvitationForGood(t *testing.T) {
 	n.setClocks(n.stewards, 0)
 	want("a spent invitation that was forgotten", register(spent), record.ErrInvitation)
 	want("a new one", register(invite(0)), nil)
-}
-
-// The writer and t former members can backdate a proof for as long as its charter seems current, or a stamp seems in time.
-func TestWrongClocksAndLongOutagesGiveRetiredMembersNoMoreTime(t *testing.T) {
-	if knownbug.Open(t, "stewards-21") {
-		return
-	}
-	n := newNetwork(t, 9, public)
-	n.setClocks(n.stewards, 5*clockYear)
-	n.run(time.Minute)
-	retired := n.first()
-	n.setClocks(n.stewards, 0)
-	if retired.Expires > n.now.Add(2*n.g.Timing.Charter) {
-		t.Errorf("a charter that was issued while the clocks were wrong lasts for %v", retired.Expires.Std().Sub(n.now.Std()))
-	}
-
-	n = newNetwork(t, 9, public)
-	retired = n.first()
-	n.setClocks(n.stewards, clockYear) // the running time stands still while the stewards are switched off
-	if n.run(24 * time.Hour); n.Date() < retired.Expires {
-		t.Error("a day after a year's outage, a proof under a charter from before it can still be stamped as in time")
-	}
 }

@@ -252,7 +252,7 @@ func TestWhatWasIssuedOutlivesEverySteward(t *testing.T) {
 			t.Errorf("nobody vouches for epoch %d", cl.Epoch)
 		}
 	}
-	if got, err := v.Verify(n.commit(n.Cohort(atlas), "map", 0, 1, 2, 3, 4), n.now); got.Verdict() != proof.Anchored {
+	if got, err := v.Verify(n.commit(n.Cohort(atlas), "map", 0, 1, 2, 3, 4), n.now); got.Verdict() != proof.Undated { // and not unanchored
 		t.Errorf("a proof under the founders' charter is %v: %v", got.Verdict(), err)
 	}
 	if p, _ := n.Peer(n.nodes[0].id); p.Presence == record.Live {

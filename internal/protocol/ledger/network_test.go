@@ -90,7 +90,7 @@ func (n *network) send(from proof.Secret, body record.Body) {
 }
 
 func (n *network) sign(from proof.Secret, body record.Body) *record.Tx {
-	if body.Kind() < record.KindObserve {
+	if body.Kind() < record.KindObserve || body.Kind() == record.KindDated {
 		return record.Sign(n.g.Network, from, body)
 	}
 	n.serial++

@@ -21,8 +21,8 @@ func TestFirstChartersWaitForTheFounders(t *testing.T) {
 		t.Fatalf("founded as %+v", got)
 	}
 	ch := n.Cohort(atlas)
-	if v, err := proof.NewVerifier(n.g, 8).Verify(n.commit(ch, "map", 0, 1, 2, 3, 4), n.now); v.Verdict() != proof.Anchored {
-		t.Fatalf("a proof under a first charter is %v: %v", v.Verdict(), err)
+	if got := n.verdict(n.commit(ch, "map", 0, 1, 2, 3, 4)); got != proof.Anchored {
+		t.Fatalf("a proof under a first charter is %v", got)
 	}
 	if cohorts := newNetwork(t, 7).Status().Cohorts; cohorts != 1 {
 		t.Errorf("seven peers sit in %d cohorts of seven", cohorts)

@@ -24,6 +24,7 @@ func (n *network) stampedProof() *proof.Proof {
 	out := n.End()
 	n.note(out)
 	p.Stamp = &proof.Stamp{Path: batch.Path(0), Anchor: n.anchor(out.Epoch.Number, out.Stamps[0].Path)}
+	p.Stamp.Horizon = out.Horizons.Prove([]proof.BlockID{atlas})[0]
 	return p
 }
 

@@ -73,8 +73,8 @@ func TestStampsKeepProofsAnchoredAfterTheirCharterExpires(t *testing.T) {
 func TestAFalseStampIsNotStored(t *testing.T) {
 	w, peers := newWorld(t)
 	w.commit("atlas", 1, 10, peers[0])
-	peers[0].cfg.Stamp = func(l rpc.Link, _ proof.Hash) (proof.Path, proof.Anchor, error) {
-		return w.stampBatch(l, proof.Hash{9})
+	peers[0].cfg.Stamp = func(l rpc.Link, _ proof.Hash, blocks []proof.BlockID) (*proof.Stamp, []proof.Horizon, error) {
+		return w.stampBatch(l, proof.Hash{9}, blocks)
 	}
 	if _, err := peers[0].Repairer.Stamp(peers[0].link()); err == nil || peers[0].store.Usage().Unstamped != 1 {
 		t.Errorf("took a stamp for another root: %v", err)

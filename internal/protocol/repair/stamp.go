@@ -45,7 +45,7 @@ func (r *Repairer) Stamp(link rpc.Link) (time.Duration, error) {
 	}
 	batch, err := r.unstamped()
 	if err == nil && len(batch) > 0 {
-		err = r.stampBatch(link, batch)
+		err = r.stampAll(link, batch)
 	}
 	switch {
 	case err != nil:
@@ -81,7 +81,7 @@ func (r *Repairer) unstamped() (batch []undated, err error) {
 	return batch, nil
 }
 
-func (r *Repairer) stampBatch(link rpc.Link, batch []undated) error {
+func (r *Repairer) stampAll(link rpc.Link, batch []undated) error {
 	stamps, err := r.date(link, batch)
 	if err != nil {
 		return errors.Join(fmt.Errorf("stamp a batch: %w", err), r.noteExpired(batch))

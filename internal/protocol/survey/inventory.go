@@ -216,7 +216,7 @@ func (inv *inventory) remnant(p *proof.Proof) (*Remnant, error) {
 	case r == nil:
 		r = &Remnant{Verified: v}
 		inv.found[v.Ref()], inv.voted[seat{p.Charter.Prefix, p.Charter.Term}] = r, true
-	case v.Outranks(r.Verified) || v.Verdict() == r.Verdict() && v.Stamped():
+	case v.Outranks(r.Verified):
 		r.Verified = v
 	}
 	return r, nil

@@ -178,6 +178,8 @@ func histories(found map[proof.Ref]*Remnant, routes []*quorum.Route) (blocks [][
 		}
 		if r.cohort = routeTo(r.Ref().Block, routes); r.cohort != nil {
 			r.Gap = r.cohort.Charter.Gap.Hides(r.Revision())
+			// Nobody is left to say which terms were closed, so an undated proof passes only from one that cannot have been.
+			r.Verified = r.Under(cmp.Or(r.cohort.Charter.Gap.From, r.cohort.Charter.Term))
 		}
 		last, keepFrom := &blocks[len(blocks)-1], r.Proof().Proposal.KeepFrom
 		if !keepFrom.IsZero() {

@@ -100,6 +100,9 @@ func (e Entry) outranks(o Entry) bool {
 	if e.Unanchored != o.Unanchored {
 		return o.Unanchored
 	}
+	if e.Stamped != o.Stamped {
+		return e.Stamped
+	}
 	return e.Hash.Compare(o.Hash) < 0
 }
 

@@ -33,7 +33,7 @@ func Longest(timeout time.Duration, bytes int) time.Duration {
 func callBytes(request wire.Message) int {
 	reply := wire.MaxMessageBytes
 	switch m := request.(type) {
-	case *wire.Offer, *wire.Publish, *wire.Stamp, *wire.Errand, *wire.Survey, *wire.AskLateness:
+	case *wire.Offer, *wire.Publish, *wire.Errand, *wire.Survey, *wire.AskLateness:
 		reply = 0
 	case *wire.Query:
 		reply = int(m.MaxBytes)
@@ -45,6 +45,10 @@ func callBytes(request wire.Message) int {
 		reply = len(m.Holdings) * len(proof.Hash{})
 	case *wire.FetchProofs:
 		reply = len(m.Refs) * proofBytes
+	case *wire.FetchStamped:
+		reply = len(m.Refs) * proofBytes
+	case *wire.Stamp:
+		reply = len(m.Blocks) * proof.MaxPathHashes * len(proof.Hash{})
 	case *wire.FetchOrders:
 		reply = len(m.Blocks) * proofBytes
 	case *wire.Compare:

@@ -1,0 +1,43 @@
+package tally_test
+
+import (
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/protocol/quorum/tally"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+func TestAnUnstampedProofIsAnchoredOnlyOnAnHonestMembersWord(t *testing.T) {
+	net := prooftest.New(5, 7)
+	net.Closes = true
+	old, now := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	v, err := net.Verifier().Verify(old.Commit("atlas", 1, nil), net.Now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	leased := wire.Standing{Term: now.Charter.Term, Open: true}
+	heads := map[rune]*wire.Head{
+		'o': {Standing: leased, Horizon: old.Charter.Term},                                // the old term is open to stamps
+		'c': {Standing: leased, Horizon: now.Charter.Term},                                // it is closed
+		'?': {Standing: wire.Standing{Term: now.Charter.Term}, Horizon: old.Charter.Term}, // it was open when this member last had a lease
+	}
+	for said, want := range map[string]proof.Verdict{
+		"": proof.Undated, "oo": proof.Undated, "oo?????": proof.Undated,
+		"ooo": proof.Anchored, "ccooo": proof.Anchored,
+		"ooccc": proof.Unanchored, "ooc": proof.Unanchored,
+	} {
+		ty := tally.New(net.Genesis, tally.Question{Block: v.Ref().Block, NoBytes: true})
+		ty.AddProof(v)
+		for _, m := range old.Charter.Members { // those who have retired count for nothing
+			ty.AddHead(m.ID, heads['o'])
+		}
+		for seat, word := range said {
+			ty.AddHead(now.Charter.Members[seat].ID, heads[word])
+		}
+		if got := ty.Result(&now.Charter.Charter).Verdict(); got != want {
+			t.Errorf("after the heads %q it is %v, want %v", said, got, want)
+		}
+	}
+}
