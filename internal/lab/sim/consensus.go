@@ -75,6 +75,7 @@ func (c *consensus) round() {
 	last := &c.log[len(c.log)-1]
 	last.outcome = last.applyTo(c.state)
 	c.record(last.outcome)
+	c.judgeHorizons()
 	for _, s := range present {
 		s.do(c.upTo(c.conditions.delay), s.catchUp)
 	}

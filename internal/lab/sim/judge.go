@@ -24,13 +24,14 @@ type truth struct {
 	provable  []*proof.Proposal          // whether or not anyone has put the proof together
 	saved     []proof.Ref
 	destroyed map[proof.Ref]bool     // a fault took the last honest copy
+	closed    map[proof.Ref]bool     // its term has been closed to stamps
 	failed    map[proof.WriteID]bool // the writer was told that it did not take effect
 }
 
 func newTruth() truth {
 	return truth{
 		charters: make(map[proof.Hash]*wire.Route), voters: make(map[proof.Hash][]proof.Key),
-		destroyed: make(map[proof.Ref]bool), failed: make(map[proof.WriteID]bool),
+		destroyed: make(map[proof.Ref]bool), closed: make(map[proof.Ref]bool), failed: make(map[proof.WriteID]bool),
 	}
 }
 
@@ -107,6 +108,7 @@ func (w *world) judgeRead(q quorum.Read, reading quorum.Reading, absent bool, sa
 	if reading.Gap && (reading.Fresh || !w.truth.hidden(q.Block, revision)) {
 		w.violate("a read of %v has a gap, though it is fresh or no charter has one there", revision)
 	}
+	w.judgeVerdict(reading)
 	if absent && !reading.Gap || reading.Fresh {
 		w.judgeOrder("a fresh read", q.Block, revision, savedBefore)
 	}

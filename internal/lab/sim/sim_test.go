@@ -43,7 +43,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 	}
 	for _, event := range []string{
 		"saved write", "saved in pieces", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
-		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "merge", "stamp", "incomplete", "healed", "written off", "total loss", "read with a gap",
+		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "merge", "stamp", "closed term", "incomplete", "healed", "written off", "total loss", "read with a gap",
 		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation", "shed", "uplink wait", "queued at the limit", "uplink overflow",
 		"interrupted fetch", "release amid faults", "dropped proposal", "pruned", "forged order", "damaged record",
 	} {
