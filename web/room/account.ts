@@ -21,7 +21,7 @@ export function whenSaved({ notBefore, notAfter }: Proven, writersDate?: bigint)
   const from = notBefore !== undefined && `after ${moment(notBefore)}`;
   const to = notAfter !== undefined && `before ${moment(notAfter)}`;
   return section("When it was saved",
-    p(from || to ? `The network’s stewards vouch that it was saved ${[from, to].filter(Boolean).join(", and ")}.` : "Nobody whom this page trusts vouches for a date.", !to && " The proof is not yet dated: until it has their stamp, nothing shows that it was made while its signers held office."),
+    p(from || to ? `The network’s stewards vouch that it was saved ${[from, to].filter(Boolean).join(", and ")}.` : "Nobody whom this page trusts vouches for a date.", !to && " The proof does not yet have their stamp, which will narrow that down."),
     writersDate !== undefined && soft(`Its writer’s own clock said ${moment(writersDate)}.`),
   );
 }
@@ -30,7 +30,8 @@ export const signatures = (proven: Proven) =>
   tick(`${proven.granted ? "A writer appointed by the collection’s owner" : "The collection’s owner"} signed revision ${formatRevision(proven.revision)}, and so did ${genesis.threshold} of the ${genesis.cohortSize} peers that the network chose to keep it.`);
 
 export const unanchored = (proven: Proven) =>
-  proven.verdict === "unanchored" &&
+  proven.verdict === "undated" ? caution("The proof is not yet dated.", "Its signatures are right, but it has no stamp to show that they were made while the signers held office. A new revision gets one within minutes, so look again later. If it never does, the writer and former keepers could have made it up.")
+  : proven.verdict === "unanchored" &&
   caution("The proof is unanchored.", "Its signatures are right, but nothing shows that they were made while the signers held office. The writer and former keepers could have made it up since.");
 
 /** doubts are what the reader should know before relying on a revision, though it has passed the checks. */
@@ -82,7 +83,7 @@ function citation(proven: Proven, path?: Path): HTMLElement {
     const copied = await navigator.clipboard?.writeText(address).then(() => true, () => false);
     done.textContent = copied ? "Copied." : "This browser does not let the page copy. The link is selected, so that you can.";
   };
-  return h("div.citation", {}, field("A permanent link to this revision", input), h("button", { click: copy }, "Copy the link"), done);
+  return h("div.citation", {}, field("A permanent link", input), h("button", { click: copy }, "Copy the link"), done);
 }
 
 /** evidence offers what another program needs to check this. A folder's proof names no file, so its receipt is offered first. */

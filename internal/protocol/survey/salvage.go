@@ -37,7 +37,7 @@ type Doubt struct {
 // A Remnant is a proven revision, and the peers that have shown it.
 type Remnant struct {
 	proof.Verified
-	Gap bool // lost terms may have held something newer
+	Gap bool // its cohort has lost terms, which may have held a later write or an order to prune
 	// Unsaved says that t members vouch that they never had it, so its write was cut short. A liar can show such a proof for ever.
 	Unsaved bool
 	// Unsure is the entry in [Salvage.Unsure] for its cohort, or nil. With one, a later write or an order to prune may be missing.
@@ -81,9 +81,6 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 		for _, r := range history {
 			r.Unsaved, r.Unsure = inv.neverSaved(r), unsure
 		}
-	}
-	if inv.dropPrunedProofs(salvage.Blocks); link.Err() != nil {
-		return nil, link.Err()
 	}
 	return salvage, nil
 }
@@ -177,7 +174,7 @@ func histories(found map[proof.Ref]*Remnant, routes []*quorum.Route) (blocks [][
 			blocks = append(blocks, nil)
 		}
 		if r.cohort = routeTo(r.Ref().Block, routes); r.cohort != nil {
-			r.Gap = r.cohort.Charter.Gap.Hides(r.Revision())
+			r.Gap = r.cohort.Charter.Gap != proof.Gap{}
 			// Nobody is left to say which terms were closed, so an undated proof passes only from one that cannot have been.
 			r.Verified = r.Under(cmp.Or(r.cohort.Charter.Gap.From, r.cohort.Charter.Term))
 		}
