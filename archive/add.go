@@ -33,6 +33,10 @@ type AddOptions struct {
 	// 0.8 MiB after one small change. Set it when files cannot be restored after an ordinary add. See journal/archive.md for those
 	// figures; no entry covers the choice.
 	Resend bool
+	// Replace lets the tree take the place of a block, and lets an empty tree or a lone file take that of a folder with files. It gains
+	// no speed. It is off because those are what a mistyped name and a disk that is not mounted look like. Set it when you mean one of
+	// them. See journal/replacing.md.
+	Replace bool
 
 	Progress *Progress
 	// Added is told of each entry, once it has been read.
@@ -49,6 +53,7 @@ type AddOptions struct {
 //
 // The manifest is written last, once every chunk below it is saved, and only if
 // it differs from the newest, or that is unanchored or forked.
+// If another writer has changed the name since Add began, the error is [client.ErrConflict].
 // A tree that has any home's secret key or token in it is [client.ErrBadInput].
 func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Folder, error) {
 	if err := errors.Join(checkName(name), checkText("title", o.Title, maxTitleBytes), checkText("note", o.Note, maxNoteBytes)); err != nil {
@@ -60,6 +65,10 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, err
 	}
 	defer tree.root.Close()
+	last, err := a.readBase(ctx, name) // first, so that whatever is saved while the tree is read counts as a rival
+	if err != nil {
+		return nil, err
+	}
 	total, err := tree.measure()
 	if err != nil {
 		return nil, err
@@ -71,14 +80,15 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	for i := 0; i < len(unmatched) && o.Unmatched != nil; i++ {
 		o.Unmatched(unmatched[i])
 	}
-	o.Progress.Total.Store(total)
-	last, before, unread, err := a.last(ctx, name)
-	if err != nil {
-		return nil, err
+	if !o.Replace {
+		if err := a.checkReplacement(ctx, name, last, total, tree.lone != ""); err != nil {
+			return nil, err
+		}
 	}
+	o.Progress.Total.Store(total.Bytes)
 	var titleUnsure bool
-	if o.Title == "" && len(unread) > 0 {
-		last.Title, titleUnsure = a.titleAmong(ctx, name, unread)
+	if o.Title == "" && len(last.unread) > 0 {
+		last.Title, titleUnsure = a.titleAmong(ctx, name, last.unread)
 	}
 
 	// A name that has no folder is passed over in the list, so it can be entered while the chunks are uploaded.
@@ -118,14 +128,11 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		block = a.confirm(ctx, name, block, client.GetOptions{NoBytes: true})
 	}
 	if !unchanged() || !block.Fresh || !block.Kept || blemished(block) {
-		if block != nil && before != nil && block.Revision != before.Revision {
-			before = nil // the name was written during the upload
-		}
 		m.Date, m.Note = proof.At(time.Now()), o.Note
-		if block, err = a.commit(ctx, name, m.encode()); err != nil {
+		if block, err = a.commit(ctx, name, &m, last); err != nil {
 			return nil, err
 		}
-		replaced = a.replacedBy(ctx, name, block, before)
+		replaced = last.holds
 	}
 	block.Data = m.encode()
 	if list.err != nil {
@@ -150,40 +157,6 @@ func (a *Archive) confirm(ctx context.Context, name string, b *client.Block, o c
 // blemished reports whether what a cohort has settled on as the newest revision is worth writing again, though its bytes are right.
 func blemished(b *client.Block) bool { return b.Settled && (b.Forked || !b.Anchored) }
 
-// last returns the manifest that a new version of name follows. If the name has
-// none in the present format, the result has only the space in which to begin.
-// It also returns what the name holds, or nil if the cohort has not confirmed that, and its revisions if the newest was not read.
-func (a *Archive) last(ctx context.Context, name string) (m Manifest, holds *Predecessor, unread []*client.Block, err error) {
-	var b *client.Block
-	err = a.persist(ctx, func() (err error) {
-		if b, err = a.get(ctx, a.blocks, name, client.GetOptions{}); errors.Is(err, client.ErrGap) {
-			return client.ErrAbsent // what is lost can be written again
-		}
-		return err
-	})
-	if err == nil {
-		b = a.confirm(ctx, name, b, client.GetOptions{}) // an older one may have another title
-		if m, err = ParseManifest(b.Data); errors.Is(err, ErrNewerFormat) {
-			return m, nil, nil, fmt.Errorf("%q: %w; or delete it first", name, err)
-		} else if confirmed(b) {
-			holds = &Predecessor{Revision: b.Revision, IsFolder: err == nil}
-		}
-		if err == nil && m.root != nil {
-			return m, holds, nil, nil
-		}
-		return Manifest{space: newSpace(name, b.Revision)}, holds, nil, nil
-	} else if errors.Is(err, client.ErrAbsent) {
-		holds = new(Predecessor)
-	}
-	// The newest revision may be a tombstone, or have lost its bytes.
-	if history, _ := a.log(ctx, a.blocks, name); len(history) > 0 {
-		return Manifest{space: newSpace(name, history[0].Revision)}, holds, history, nil
-	} else if errors.Is(err, client.ErrAbsent) {
-		return Manifest{space: newSpace(name, proof.Revision{})}, holds, nil, nil
-	}
-	return m, nil, nil, err
-}
-
 // titleTries bounds the revisions that are read for a title, since each that is lost may take a whole timeout.
 const titleTries = 4
 
@@ -202,16 +175,6 @@ func (a *Archive) titleAmong(ctx context.Context, name string, history []*client
 		}
 	}
 	return "", true
-}
-
-// replacedBy returns what a saved manifest has replaced, which is looked up unless it is known.
-func (a *Archive) replacedBy(ctx context.Context, name string, saved *client.Block, known *Predecessor) Predecessor {
-	if known != nil {
-		return *known
-	}
-	return a.newestOf(ctx, name, func(b *client.Block) bool { // each attempt to commit it may be in the log
-		return saved.Revision.After(b.Revision) && contentOf(b) != contentOf(saved)
-	})
 }
 
 func checkName(name string) error {

@@ -759,29 +759,6 @@ func TestAWriteThatCannotLearnWhatItReplacedSaysSo(t *testing.T) {
 	}
 }
 
-func TestAnAddLearnsWhatItReplaced(t *testing.T) {
-	a, m := newArchive()
-	dir := tree(t)
-	expect := func(what string, o AddOptions, want *Predecessor) {
-		t.Helper()
-		if f, err := a.Add(t.Context(), dir, "name", o); err != nil {
-			t.Fatal(err)
-		} else if f.Replaced != *want {
-			t.Errorf("%s: it has replaced %+v, want %+v", what, f.Replaced, *want)
-		}
-	}
-	block := new(Predecessor)
-	put := func() { b, _ := m.save("name", "a block", 1); block.Revision = b.Revision }
-	expect("an unused name", AddOptions{}, new(Predecessor))
-	put()
-	expect("a block", AddOptions{}, block)
-	expect("no change", AddOptions{}, new(Predecessor))
-	expect("a block that came during the upload", AddOptions{Added: func(Entry) { put() }}, block)
-	put()
-	hesitate(a, m, "name", 4)
-	expect("a block that the first reads missed", AddOptions{}, block)
-}
-
 func TestANameIsNotSaidNeverToHaveBeenAddedOnAnUnconfirmedList(t *testing.T) {
 	a, m := newArchive()
 	a.timeout = time.Hour
@@ -1069,7 +1046,7 @@ func TestAFolderOfANewerFormatIsNamedAndLeftAlone(t *testing.T) {
 	if _, err := a.Add(t.Context(), dir, "newer", AddOptions{}); !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("adding over it gives %v", err)
 	}
-	_, err := a.Add(t.Context(), dir, "text", AddOptions{})
+	_, err := a.Add(t.Context(), dir, "text", AddOptions{Replace: true})
 	check(t, err)
 }
 
@@ -1091,6 +1068,7 @@ func TestTheFolderOfADryRunAnswersWithoutABlock(t *testing.T) {
 func TestAFolderKeepsItsTitleThoughItsNewestManifestCannotBeRead(t *testing.T) {
 	a, m := newArchive()
 	dir := t.TempDir()
+	write(t, dir+"/letter", []byte("text"))
 	add := func(o AddOptions, unreadable *Folder) *Folder {
 		if a.blocks, a.chunks = m, m; unreadable != nil {
 			a.blocks, a.chunks = rotten{m, unreadable.Block.Revision}, rotten{m, unreadable.Block.Revision}

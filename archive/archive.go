@@ -20,6 +20,9 @@ var (
 	ErrFormat = errors.New("not a stored folder")
 	// ErrNewerFormat reports a folder that a later release has stored. It is also ErrFormat.
 	ErrNewerFormat = fmt.Errorf("%w that this program can read: it has a newer format, so upgrade", ErrFormat)
+	// ErrWouldReplace reports a write that would hide what its name holds behind something of another kind, or behind nothing.
+	// Nothing was written. It is also [client.ErrBadInput].
+	ErrWouldReplace = fmt.Errorf("%w: nothing was written", client.ErrBadInput)
 	// ErrMismatch reports files that are not the ones a receipt names.
 	ErrMismatch = errors.New("files do not match the receipt")
 )
@@ -135,22 +138,6 @@ func (a *Archive) log(ctx context.Context, in collection, name string) ([]*clien
 	ctx, cancel := client.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	return in.Log(ctx, name)
-}
-
-// commit saves a manifest. That has one place, so it can only try there again.
-// Once an attempt may have taken effect, no later failure can say that nothing was written.
-func (a *Archive) commit(ctx context.Context, name string, data []byte) (b *client.Block, err error) {
-	var unknown error
-	err = a.persist(ctx, func() (err error) {
-		if b, err = a.put(ctx, a.blocks, name, data, client.PutOptions{}); errors.Is(err, client.ErrUnknown) {
-			unknown = err
-		}
-		return err
-	})
-	if err != nil {
-		return nil, cmp.Or(unknown, err)
-	}
-	return b, nil
 }
 
 // transfers runs many transfers of chunks at once, until one fails.

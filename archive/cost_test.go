@@ -203,7 +203,8 @@ func TestFoldersShareNoChunksAndADeletedOneIsNotReused(t *testing.T) {
 	two, _ := add(t, a, dir, "two")
 	_, err := m.Put(t.Context(), "one", nil, client.PutOptions{})
 	check(t, err)
-	again, _ := add(t, a, dir, "one")
+	again, err := a.Add(t.Context(), dir, "one", AddOptions{Replace: true})
+	check(t, err)
 	if one.space == two.space || one.space == again.space {
 		t.Errorf("the spaces are %x, %x and %x", one.space, two.space, again.space)
 	}

@@ -3,9 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -15,7 +13,6 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/home"
-	"lanternpost.org/lanternpost/proof"
 )
 
 // A diskTree is the files that an Add reads.
@@ -139,14 +136,17 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 // within says in which folder an error arose, since it names only the file.
 func within(in *os.Root, err error) error { return fmt.Errorf("in %s: %w", in.Name(), err) }
 
-// measure returns the bytes in the tree. It refuses bad input, such as a tree that has a home in it or a pattern that
+// measure counts what is in the tree. It refuses bad input, such as a tree that has a home in it or a pattern that
 // has two meanings, so that nothing of it is uploaded. So it fails if it cannot see the whole tree.
-func (t *diskTree) measure() (total int64, err error) {
+func (t *diskTree) measure() (total Counts, err error) {
 	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) (secret error) {
+		if info.IsDir() || info.Mode().Type() == fs.ModeSymlink {
+			total.FoldersAndLinks++
+		}
 		if !info.Mode().IsRegular() {
 			return nil
 		}
-		total += info.Size()
+		total.add(Entry{Size: info.Size()}, 1)
 		if secret = refuseToken(info.Name(), at); info.Name() == home.IdentityPath("") {
 			if file, _, err := openFile(in, info.Name()); err == nil {
 				secret = refuseKey(file, at)
@@ -239,27 +239,8 @@ func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *E
 		return err
 	}
 	e.Perm, e.Modified = before.Mode().Perm(), before.ModTime()
-	watchMappings(file)
 	if err := w.add(e, file); err != nil {
 		return err
 	}
-	if after, err := file.Stat(); err != nil {
-		return err
-	} else if after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime()) {
-		return errChanged(file)
-	}
-	// No time of a file shows that it was still. A write through a memory mapping need not move any, and on some disks a program can set all of them back.
-	hash, again := sha256.New(), io.NewSectionReader(file, 0, e.Size)
-	for left := e.Size; left > 0 && err == nil; left -= proof.MaxBlockBytes {
-		_, err = io.CopyN(hash, again, min(left, proof.MaxBlockBytes))
-		err = cmp.Or(err, context.Cause(ctx))
-	}
-	if err == io.EOF || err == nil && Digest(hash.Sum(nil)) != e.SHA256 {
-		return errChanged(file)
-	}
-	return err
-}
-
-func errChanged(file *os.File) error {
-	return fmt.Errorf("%s changed while it was being read, so no revision was saved; wait until it is still, or exclude it", file.Name())
+	return confirmContent(ctx, file, e)
 }

@@ -17,6 +17,55 @@ type Predecessor struct {
 	Unknown  error // why it could not be found out, if that is so
 }
 
+// PutBlock runs write, which saves one revision under name, unless the name holds a folder: that is [ErrWouldReplace].
+// It returns what the write has replaced, which can still be a folder if the cohort could not confirm what it had.
+func (a *Archive) PutBlock(ctx context.Context, name string, write func() (*client.Block, error)) (*client.Block, Predecessor, error) {
+	old, sure, err := a.CheckNoFolder(ctx, name)
+	if err != nil {
+		return nil, old, err
+	}
+	saved, err := write()
+	if err == nil && !sure {
+		old = a.newestOf(ctx, name, earlierThan(saved))
+	}
+	return saved, old, err
+}
+
+// CheckNoFolder returns what a name holds and whether its cohort confirms that, or [ErrWouldReplace] if it is a folder.
+// It takes one read, and a second for a block that is small enough to be a manifest.
+func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecessor, sure bool, _ error) {
+	// It goes without floors, since writing a block again is the way on for a client whose floor is above what is left.
+	seen, err := a.get(ctx, a.chunks, name, client.GetOptions{NoBytes: true})
+	if err == nil && !confirmed(seen) && !seen.Gap {
+		if newest, err := a.get(ctx, a.chunks, name, client.GetOptions{NoBytes: true, Strict: true}); err == nil {
+			seen = newest
+		}
+	}
+	switch {
+	case errors.Is(err, client.ErrAbsent), errors.Is(err, client.ErrGap), errors.Is(err, client.ErrDeleted):
+		return old, errors.Is(err, client.ErrAbsent), nil
+	case errors.Is(err, client.ErrRefused):
+		return old, false, fmt.Errorf("nothing was written, since %q may hold a folder: %w", name, err)
+	case err != nil:
+		return old, false, err
+	}
+	if old = a.identify(ctx, name, seen); old.IsFolder {
+		return old, false, fmt.Errorf("%w: revision %v of %q is a folder, not a block", ErrWouldReplace, old.Revision, name)
+	} else if old.Unknown != nil {
+		if added, _ := a.Added(ctx, name); added {
+			return old, false, fmt.Errorf("%w: a folder was added as %q, and revision %v could not be read", ErrWouldReplace, name, old.Revision)
+		}
+	}
+	return old, confirmed(seen), nil
+}
+
+// earlierThan tells the revisions that came before a write. After a retry, one write may be in the log twice.
+func earlierThan(saved *client.Block) func(*client.Block) bool {
+	return func(b *client.Block) bool {
+		return saved.Revision.After(b.Revision) && b.Proof.Proposal.ID != saved.Proof.Proposal.ID
+	}
+}
+
 // Replace runs write, which saves one revision under name, and finds out what that has replaced.
 //
 // The name is read beside the write, which so waits for nothing and keeps all of its time.
@@ -37,10 +86,7 @@ func (a *Archive) Replace(ctx context.Context, name string, write func() (*clien
 		<-looked
 		return nil, Predecessor{}, err
 	}
-	// After a retry, one write may be in the log twice.
-	earlier := func(b *client.Block) bool {
-		return saved.Revision.After(b.Revision) && b.Proof.Proposal.ID != saved.Proof.Proposal.ID
-	}
+	earlier := earlierThan(saved)
 	switch err := <-looked; {
 	case errors.Is(err, client.ErrAbsent):
 		return saved, Predecessor{}, nil
@@ -68,7 +114,7 @@ func (a *Archive) newestOf(ctx context.Context, name string, earlier func(*clien
 
 // identify finds out whether a revision, which may have come without its bytes, is a folder.
 func (a *Archive) identify(ctx context.Context, name string, b *client.Block) Predecessor {
-	if b.Size == 0 || b.Size > maxManifestBytes {
+	if !mayBeManifest(b) {
 		return Predecessor{Revision: b.Revision}
 	}
 	whole, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: b.Revision, AnyHolder: true})
@@ -78,3 +124,5 @@ func (a *Archive) identify(ctx context.Context, name string, b *client.Block) Pr
 	_, err = ParseManifest(whole.Data)
 	return Predecessor{Revision: b.Revision, IsFolder: err == nil || errors.Is(err, ErrNewerFormat)}
 }
+
+func mayBeManifest(b *client.Block) bool { return b.Size > 0 && b.Size <= maxManifestBytes }

@@ -108,8 +108,10 @@ func TestRandomTreesComeBackThroughRandomFailures(t *testing.T) {
 				stir(t, r, out, outside, 10)
 				name, want := fmt.Sprint("tree ", round/2), snapshot(t, dir)
 				for {
-					if f, err := stormy.Add(t.Context(), dir, name, AddOptions{}); err == nil && f.Unlisted == nil {
+					if f, err := stormy.Add(t.Context(), dir, name, AddOptions{Replace: true}); err == nil && f.Unlisted == nil {
 						break
+					} else if errors.Is(err, client.ErrBadInput) {
+						t.Fatal(err)
 					}
 				}
 				m.loseFrail()

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -150,6 +151,34 @@ func TestANewFolderIsAddedWhileTheListsCohortLooksForThreeMembers(t *testing.T) 
 	}
 	folders, _, _ := a.Folders(t.Context())
 	t.Errorf("three tries to add a folder failed, and %d of 2 folders are listed", len(folders))
+}
+
+func TestOfWritersWhoAddAtOnceOnlyOneSucceeds(t *testing.T) {
+	n := start(t, plan(7))
+	for round := range 3 {
+		var reading, adding sync.WaitGroup
+		outcomes := make([]error, 3)
+		reading.Add(len(outcomes))
+		for i := range outcomes {
+			dir, a := t.TempDir(), archive.New(n.NewClient(), 0)
+			n.Must(os.WriteFile(filepath.Join(dir, fmt.Sprint(round, "-", i)), []byte("text"), 0o644))
+			adding.Go(func() {
+				_, outcomes[i] = a.Add(t.Context(), dir, "maps", archive.AddOptions{Added: func(archive.Entry) { reading.Done(); reading.Wait() }})
+			})
+		}
+		adding.Wait()
+		winner := slices.Index(outcomes, nil)
+		newest, err := archive.New(n.NewClient(), 0).Open(t.Context(), "maps", client.GetOptions{Strict: true})
+		n.Must(err)
+		if _, err := newest.Lookup(t.Context(), fmt.Sprint(round, "-", winner)); err != nil {
+			t.Errorf("the adds gave %v, and the winner's file gives %v", outcomes, err)
+		}
+		for i, err := range outcomes {
+			if i != winner && !errors.Is(err, client.ErrConflict) {
+				t.Errorf("in round %d, writer %d has won, and writer %d got %v", round, winner, i, err)
+			}
+		}
+	}
 }
 
 // Every copy of a chunk rots, and the owner adds the folder again from the original files, as the operator's guide says.

@@ -10,7 +10,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 |---|---|
 | proofs | [their format](proof-format.md), [signatures](signatures.md), [believing signers who have left](anchoring.md), [outlasting the stewards](bridges.md), [the size of a cohort](cohort-size.md) |
 | reads and writes | [floors](floors.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [the gateway](gateway.md), [the reading room](reading-room.md) |
-| reads and writes | [floors](floors.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [patterns to exclude](exclude.md), [the gateway](gateway.md), [the reading room](reading-room.md) |
+| reads and writes | [floors](floors.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [patterns to exclude](exclude.md), [what a write may replace](replacing.md), [the gateway](gateway.md), [the reading room](reading-room.md) |
 | reads and writes | [floors](floors.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
@@ -48,7 +48,6 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 - [repair-60](bugs/repair-60.md): After more than f faults in a cohort, a proof that was held back can pass for a loss
 - [stewards-21](bugs/stewards-21.md): After the stewards' clocks leap, retired members have longer to backdate a proof
 - [archive-214](bugs/archive-214.md): A first `move` that reaches only members who missed a prune publishes the pruned revisions
-- [archive-179](bugs/archive-179.md): A mapped file in memory that goes back and forth can be saved as a mixture
 - [store-131](bugs/store-131.md): A peer that rebuilds its index can report the loss of a revision that an earlier release pruned
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
@@ -86,7 +85,7 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 | area | bugs |
 |---|---|
 | admitted | [1](bugs/admitted-1.md), [2](bugs/admitted-2.md), [3](bugs/admitted-3.md), [4](bugs/admitted-4.md), [5](bugs/admitted-5.md), [6](bugs/admitted-6.md), [7](bugs/admitted-7.md), [8](bugs/admitted-8.md), [9](bugs/admitted-9.md), [10](bugs/admitted-10.md), [11](bugs/admitted-11.md), [12](bugs/admitted-12.md), [13](bugs/admitted-13.md) |
-| archive | [1](bugs/archive-1.md), [2](bugs/archive-2.md), [3](bugs/archive-3.md), [4](bugs/archive-4.md), [5](bugs/archive-5.md), [6](bugs/archive-6.md), [7](bugs/archive-7.md), [8](bugs/archive-8.md), [9](bugs/archive-9.md), [10](bugs/archive-10.md), [11](bugs/archive-11.md), [12](bugs/archive-12.md), [13](bugs/archive-13.md), [14](bugs/archive-14.md), [15](bugs/archive-15.md), [16](bugs/archive-16.md), [17](bugs/archive-17.md), [18](bugs/archive-18.md), [19](bugs/archive-19.md), [20](bugs/archive-20.md), [21](bugs/archive-21.md), [22](bugs/archive-22.md), [23](bugs/archive-23.md), [24](bugs/archive-24.md), [25](bugs/archive-25.md), [26](bugs/archive-26.md), [27](bugs/archive-27.md), [28](bugs/archive-28.md), [29](bugs/archive-29.md), [30](bugs/archive-30.md), [31](bugs/archive-31.md), [32](bugs/archive-32.md), [33](bugs/archive-33.md), [34](bugs/archive-34.md), [35](bugs/archive-35.md), [36](bugs/archive-36.md), [37](bugs/archive-37.md), [38](bugs/archive-38.md), [39](bugs/archive-39.md), [40](bugs/archive-40.md), [41](bugs/archive-41.md), [42](bugs/archive-42.md), [43](bugs/archive-43.md), [44](bugs/archive-44.md), [45](bugs/archive-45.md), [46](bugs/archive-46.md), [47](bugs/archive-47.md), [48](bugs/archive-48.md), [49](bugs/archive-49.md), [50](bugs/archive-50.md), [51](bugs/archive-51.md), [52](bugs/archive-52.md), [53](bugs/archive-53.md), [54](bugs/archive-54.md), [55](bugs/archive-55.md), [56](bugs/archive-56.md), [57](bugs/archive-57.md), [58](bugs/archive-58.md), [59](bugs/archive-59.md), [60](bugs/archive-60.md), [61](bugs/archive-61.md), [62](bugs/archive-62.md), [63](bugs/archive-63.md), [64](bugs/archive-64.md), [65](bugs/archive-65.md), [66](bugs/archive-66.md), [67](bugs/archive-67.md), [68](bugs/archive-68.md), [69](bugs/archive-69.md), [70](bugs/archive-70.md), [80](bugs/archive-80.md), [81](bugs/archive-81.md), [82](bugs/archive-82.md), [83](bugs/archive-83.md), [84](bugs/archive-84.md), [90](bugs/archive-90.md), [91](bugs/archive-91.md), [92](bugs/archive-92.md), [93](bugs/archive-93.md), [94](bugs/archive-94.md), [95](bugs/archive-95.md), [110](bugs/archive-110.md), [120](bugs/archive-120.md), [121](bugs/archive-121.md), [122](bugs/archive-122.md), [123](bugs/archive-123.md), [124](bugs/archive-124.md), [125](bugs/archive-125.md), [130](bugs/archive-130.md), [131](bugs/archive-131.md), [132](bugs/archive-132.md), [133](bugs/archive-133.md), [134](bugs/archive-134.md), [135](bugs/archive-135.md), [136](bugs/archive-136.md), [140](bugs/archive-140.md), [141](bugs/archive-141.md), [142](bugs/archive-142.md), [150](bugs/archive-150.md), [170](bugs/archive-170.md), [171](bugs/archive-171.md), [172](bugs/archive-172.md), [173](bugs/archive-173.md), [174](bugs/archive-174.md), [175](bugs/archive-175.md), [176](bugs/archive-176.md), [177](bugs/archive-177.md), [178](bugs/archive-178.md), [180](bugs/archive-180.md), [181](bugs/archive-181.md), [182](bugs/archive-182.md), [183](bugs/archive-183.md), [184](bugs/archive-184.md), [185](bugs/archive-185.md), [190](bugs/archive-190.md), [191](bugs/archive-191.md), [192](bugs/archive-192.md), [193](bugs/archive-193.md), [194](bugs/archive-194.md), [200](bugs/archive-200.md), [201](bugs/archive-201.md), [202](bugs/archive-202.md), [203](bugs/archive-203.md), [204](bugs/archive-204.md), [210](bugs/archive-210.md), [211](bugs/archive-211.md), [212](bugs/archive-212.md), [213](bugs/archive-213.md), [215](bugs/archive-215.md), [220](bugs/archive-220.md), [221](bugs/archive-221.md), [222](bugs/archive-222.md), [230](bugs/archive-230.md), [231](bugs/archive-231.md), [232](bugs/archive-232.md), [233](bugs/archive-233.md), [240](bugs/archive-240.md), [241](bugs/archive-241.md), [242](bugs/archive-242.md), [243](bugs/archive-243.md), [244](bugs/archive-244.md), [245](bugs/archive-245.md), [246](bugs/archive-246.md), [247](bugs/archive-247.md) |
+| archive | [1](bugs/archive-1.md), [2](bugs/archive-2.md), [3](bugs/archive-3.md), [4](bugs/archive-4.md), [5](bugs/archive-5.md), [6](bugs/archive-6.md), [7](bugs/archive-7.md), [8](bugs/archive-8.md), [9](bugs/archive-9.md), [10](bugs/archive-10.md), [11](bugs/archive-11.md), [12](bugs/archive-12.md), [13](bugs/archive-13.md), [14](bugs/archive-14.md), [15](bugs/archive-15.md), [16](bugs/archive-16.md), [17](bugs/archive-17.md), [18](bugs/archive-18.md), [19](bugs/archive-19.md), [20](bugs/archive-20.md), [21](bugs/archive-21.md), [22](bugs/archive-22.md), [23](bugs/archive-23.md), [24](bugs/archive-24.md), [25](bugs/archive-25.md), [26](bugs/archive-26.md), [27](bugs/archive-27.md), [28](bugs/archive-28.md), [29](bugs/archive-29.md), [30](bugs/archive-30.md), [31](bugs/archive-31.md), [32](bugs/archive-32.md), [33](bugs/archive-33.md), [34](bugs/archive-34.md), [35](bugs/archive-35.md), [36](bugs/archive-36.md), [37](bugs/archive-37.md), [38](bugs/archive-38.md), [39](bugs/archive-39.md), [40](bugs/archive-40.md), [41](bugs/archive-41.md), [42](bugs/archive-42.md), [43](bugs/archive-43.md), [44](bugs/archive-44.md), [45](bugs/archive-45.md), [46](bugs/archive-46.md), [47](bugs/archive-47.md), [48](bugs/archive-48.md), [49](bugs/archive-49.md), [50](bugs/archive-50.md), [51](bugs/archive-51.md), [52](bugs/archive-52.md), [53](bugs/archive-53.md), [54](bugs/archive-54.md), [55](bugs/archive-55.md), [56](bugs/archive-56.md), [57](bugs/archive-57.md), [58](bugs/archive-58.md), [59](bugs/archive-59.md), [60](bugs/archive-60.md), [61](bugs/archive-61.md), [62](bugs/archive-62.md), [63](bugs/archive-63.md), [64](bugs/archive-64.md), [65](bugs/archive-65.md), [66](bugs/archive-66.md), [67](bugs/archive-67.md), [68](bugs/archive-68.md), [69](bugs/archive-69.md), [70](bugs/archive-70.md), [80](bugs/archive-80.md), [81](bugs/archive-81.md), [82](bugs/archive-82.md), [83](bugs/archive-83.md), [84](bugs/archive-84.md), [90](bugs/archive-90.md), [91](bugs/archive-91.md), [92](bugs/archive-92.md), [93](bugs/archive-93.md), [94](bugs/archive-94.md), [95](bugs/archive-95.md), [110](bugs/archive-110.md), [120](bugs/archive-120.md), [121](bugs/archive-121.md), [122](bugs/archive-122.md), [123](bugs/archive-123.md), [124](bugs/archive-124.md), [125](bugs/archive-125.md), [130](bugs/archive-130.md), [131](bugs/archive-131.md), [132](bugs/archive-132.md), [133](bugs/archive-133.md), [134](bugs/archive-134.md), [135](bugs/archive-135.md), [136](bugs/archive-136.md), [140](bugs/archive-140.md), [141](bugs/archive-141.md), [142](bugs/archive-142.md), [150](bugs/archive-150.md), [170](bugs/archive-170.md), [171](bugs/archive-171.md), [172](bugs/archive-172.md), [173](bugs/archive-173.md), [174](bugs/archive-174.md), [175](bugs/archive-175.md), [176](bugs/archive-176.md), [177](bugs/archive-177.md), [178](bugs/archive-178.md), [179](bugs/archive-179.md), [180](bugs/archive-180.md), [181](bugs/archive-181.md), [182](bugs/archive-182.md), [183](bugs/archive-183.md), [184](bugs/archive-184.md), [185](bugs/archive-185.md), [190](bugs/archive-190.md), [191](bugs/archive-191.md), [192](bugs/archive-192.md), [193](bugs/archive-193.md), [194](bugs/archive-194.md), [200](bugs/archive-200.md), [201](bugs/archive-201.md), [202](bugs/archive-202.md), [203](bugs/archive-203.md), [204](bugs/archive-204.md), [210](bugs/archive-210.md), [211](bugs/archive-211.md), [212](bugs/archive-212.md), [213](bugs/archive-213.md), [215](bugs/archive-215.md), [220](bugs/archive-220.md), [221](bugs/archive-221.md), [222](bugs/archive-222.md), [230](bugs/archive-230.md), [231](bugs/archive-231.md), [232](bugs/archive-232.md), [233](bugs/archive-233.md), [240](bugs/archive-240.md), [241](bugs/archive-241.md), [242](bugs/archive-242.md), [243](bugs/archive-243.md), [244](bugs/archive-244.md), [245](bugs/archive-245.md), [246](bugs/archive-246.md), [247](bugs/archive-247.md) |
 | faults | [1](bugs/faults-1.md), [4](bugs/faults-4.md), [20](bugs/faults-20.md), [30](bugs/faults-30.md) |
 | handover | [1](bugs/handover-1.md), [2](bugs/handover-2.md), [3](bugs/handover-3.md), [4](bugs/handover-4.md), [5](bugs/handover-5.md) |
 | outside | [1](bugs/outside-1.md), [2](bugs/outside-2.md), [3](bugs/outside-3.md), [4](bugs/outside-4.md), [5](bugs/outside-5.md), [6](bugs/outside-6.md), [7](bugs/outside-7.md), [8](bugs/outside-8.md), [9](bugs/outside-9.md), [10](bugs/outside-10.md), [11](bugs/outside-11.md), [12](bugs/outside-12.md), [13](bugs/outside-13.md), [14](bugs/outside-14.md), [31](bugs/outside-31.md), [32](bugs/outside-32.md), [33](bugs/outside-33.md), [34](bugs/outside-34.md), [41](bugs/outside-41.md), [42](bugs/outside-42.md), [43](bugs/outside-43.md), [44](bugs/outside-44.md), [45](bugs/outside-45.md), [60](bugs/outside-60.md), [61](bugs/outside-61.md), [70](bugs/outside-70.md), [71](bugs/outside-71.md), [72](bugs/outside-72.md), [80](bugs/outside-80.md), [81](bugs/outside-81.md), [90](bugs/outside-90.md), [100](bugs/outside-100.md), [130](bugs/outside-130.md), [131](bugs/outside-131.md), [150](bugs/outside-150.md), [151](bugs/outside-151.md), [180](bugs/outside-180.md), [200](bugs/outside-200.md), [210](bugs/outside-210.md), [211](bugs/outside-211.md) |

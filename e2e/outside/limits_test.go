@@ -65,7 +65,10 @@ func addTellsWhatItDoes(s script) {
 	s.exits(done, "add", source, "survey", "--dry-run")
 	s.exits(absent, "log", "survey")
 	warns := func(of string, args ...string) {
-		if r := s.exits(done, args...); !strings.Contains(r.stderr, of) {
+		if r := s.exits(badInput, args...); !strings.Contains(r.stderr, of) || s.revisions("log", "survey")[0] != of {
+			s.Errorf("%s does not name and leave the revision %s that it would replace: %v", args[0], of, r)
+		}
+		if r := s.exits(done, append(args, "--replace")...); !strings.Contains(r.stderr, of) {
 			s.Errorf("%s does not name the revision %s that it has replaced: %v", args[0], of, r)
 		}
 	}

@@ -371,9 +371,14 @@ func TestNothingIsReplacedOrIgnoredWithoutAWord(t *testing.T) {
 			t.Errorf("%v: want %q, have %v", args, words, r)
 		}
 	}
-	warns("was a folder", "put", "name", page, "--if-revision", s.answers("revision", "add", filepath.Dir(page), "name")["revision"].(string))
-	warns("was a block", "add", filepath.Dir(page), "name")
-	warns("was a folder", "put", "name", page)
+	replaces := func(words string, args ...string) {
+		t.Helper()
+		s.exits(badInput, args...)
+		warns(words, append(args, "--replace")...)
+	}
+	replaces("was a folder", "put", "name", page, "--if-revision", s.answers("revision", "add", filepath.Dir(page), "name")["revision"].(string))
+	replaces("was a block", "add", filepath.Dir(page), "name")
+	replaces("was a folder", "put", "name", page)
 
 	s.home, _ = n.newHome()
 	small, large := n.asOwner("invite", "collection", "--quota", "1MB"), n.asOwner("invite", "collection", "--quota", "1GB")

@@ -1,6 +1,6 @@
 # archive-179: A mapped file in memory that goes back and forth can be saved as a mixture
 
-Status: open. It is what [archive-172](archive-172.md) has left, and has been fixed in part.
+Status: fixed. It is what [archive-172](archive-172.md) had left.
 
 **Found by.** The tester who attacked that fix, on the real programs.
 
@@ -8,10 +8,10 @@ Status: open. It is what [archive-172](archive-172.md) has left, and has been fi
 
 **Cause.** Two equal readings show that a file was still only if its bytes never return to earlier values.
 
-**Fix.** On Linux, `add` first has the file's dirty pages written back. The next write through a mapping then moves the file's time, which `add` notices. That was tested on ext4. Another tester found that it did nothing through an overlay, where `add` now syncs the file instead. It does nothing where no pages are written back, as on tmpfs. There, no number of readings would be enough. To refuse every file that is open for writing would be, but only a file's owner can ask that, and it would refuse every idle log and database.
+**Fix.** The second reading is made under a watch, which has two parts. Linux grants a read lease only while nobody has the file open or mapped for writing, on tmpfs too. Without a lease, `add` has the file's dirty pages written back, after which a write through a mapping moves the file's times; it then compares the time of the last change, which no program can set back. Where neither works, the file is refused.
 
-**Cost.** `add` waits for a file's unwritten pages to reach the disk before it reads them. On an overlay, that is a sync for each file that has been written in the upper layer.
+Writing back was the first fix, and did nothing on tmpfs. To refuse every file without a lease would refuse every idle log and database, and other users' files. To hold the lease during the first reading too would hold up a writer for as long as an upload stalls.
 
-**Test.** `TestAMappedFileThatGoesBackAndForthIsNotSavedAsAMixture` in `archive` passes on ext4, and is skipped elsewhere; so does `TestAMappedFileOnAnOverlayThatGoesBackAndForthIsNotSavedAsAMixture`, which needs root. `TestAMappedFileInMemoryThatGoesBackAndForthIsNotSavedAsAMixture` is marked.
+**Cost.** `add` waits for a file's unwritten pages to reach the disk. Without a lease, it waits until a file's last change is one step of the disk's clock old: 20 ms, or 2 s on FAT32.
 
-**Meanwhile.** On tmpfs, or on a system other than Linux, a file that a program keeps switching between the same values through a memory mapping can be saved in a state that it never had; stop such a program before you run `add`.
+**Test.** Those in `archive/still_linux_test.go`.

@@ -60,6 +60,9 @@ type putCommand struct {
 	// they are off and when to give them. The gain was not measured. See journal/gaps.md and journal/revocation.md.
 	IfRevision revision `xor:"condition" placeholder:"R" help:"Only if this is still the newest revision."`
 	IfAbsent   bool     `xor:"condition" help:"Only if there is no such block."`
+	// Replace lets a block hide a folder, and saves the read that looks for one. That gain was not measured. It is off because a
+	// mistyped name would hide a folder. Give it when you mean that. See journal/replacing.md.
+	Replace bool `help:"Write even if the name holds a folder."`
 	proofFlag
 }
 
@@ -72,12 +75,20 @@ func (cmd *putCommand) Run(g *globals) error {
 	if len(data) > proof.MaxBlockBytes {
 		return fmt.Errorf(`%w; "lanternpost add" stores a file of any size`, client.ErrTooLarge)
 	}
-	return g.call(interruptible(), func(ctx context.Context, c *client.Client) error {
-		b, old, err := archive.New(c, g.timeout()).Replace(ctx, cmd.Name, func() (*client.Block, error) {
+	ctx := interruptible()
+	return g.connect(func(c *client.Client) error {
+		a := archive.New(c, g.timeout())
+		put := a.PutBlock
+		if cmd.Replace || cmd.IfAbsent {
+			put = a.Replace
+		}
+		b, old, err := put(ctx, cmd.Name, func() (*client.Block, error) {
+			ctx, cancel := g.bound(ctx)
+			defer cancel()
 			return c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
 		})
 		if err != nil {
-			return err
+			return adviseReplace(err)
 		}
 		warnOfReplacement(cmd.Name, old, false)
 		if err := cmd.export(b); err != nil {

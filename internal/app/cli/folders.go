@@ -97,6 +97,14 @@ func warnOfReplacement(name string, old archive.Predecessor, folder bool) {
 	}
 }
 
+// adviseReplace names the flag that lets a write go ahead which was refused for what it would replace.
+func adviseReplace(err error) error {
+	if errors.Is(err, archive.ErrWouldReplace) {
+		return fmt.Errorf("%w; if you mean to replace it, give --replace", err)
+	}
+	return err
+}
+
 type versionFlag struct {
 	Revision revision `placeholder:"R" help:"Use this revision of the folder instead of the newest; \"log\" lists them."`
 	// MaxFolders lets through an honest folder of the first format that the cautious limit refuses. That gain was not measured. It
@@ -155,11 +163,12 @@ type addCommand struct {
 	Receipt string `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
 	Title   string `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
 	Note    string `placeholder:"TEXT" help:"A note on this revision."`
-	// Exclude, DryRun and Resend set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
+	// Exclude, DryRun, Resend and Replace set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
 	// it.
 	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out what matches, as in .gitignore: '*.tmp' or 'cache/' at any depth, '/build' from the top, '**/old/*.{key,pem}'. A path that leads into DIR works too. If a pattern can mean two things, nothing is added. May be repeated."`
 	DryRun  bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
 	Resend  bool     `help:"Upload everything, even what the network says it has."`
+	Replace bool     `help:"Go ahead even if the name holds a block, or if an empty folder or one file would take the place of a folder with files."`
 	// MendList ends the gap on the list of folders, and the warnings that come with it. The gain was not measured. It is off
 	// because only the owner knows whether the list is whole: when every add erased the gap, ls left out saved folders with no
 	// warning. Give it with the last of the folders that you add again after a write-off. See journal/bugs/archive-8.md.
@@ -177,7 +186,7 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 	return g.withArchive(func(a *archive.Archive) error {
 		progress, stop := showProgress()
 		o := archive.AddOptions{
-			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, DryRun: cmd.DryRun, Resend: cmd.Resend, Progress: progress,
+			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, DryRun: cmd.DryRun, Resend: cmd.Resend, Replace: cmd.Replace, Progress: progress,
 			Skipped:   func(path string) { warn("skipped %q: not a file, folder or link", path) },
 			Unmatched: func(pattern string) { warn("--exclude %q matches nothing, so it leaves nothing out", pattern) },
 		}
@@ -188,8 +197,10 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		stop()
 		if errors.Is(err, wire.ErrQuota) {
 			return folderOverQuota(err)
+		} else if errors.Is(err, client.ErrConflict) {
+			return fmt.Errorf(`%w; see what it has with "lanternpost ls", since to add again would put this tree in its place`, err)
 		} else if err != nil {
-			return resumable(ctx, err, progress)
+			return resumable(ctx, adviseReplace(err), progress)
 		}
 		moved := progress.Moved.Load()
 		result := struct {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -93,6 +94,13 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		return err
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Time{}) // or it would cancel a write that is under way
+	if r.Method == http.MethodPut && !r.URL.Query().Has("replace") && r.Header.Get("If-None-Match") != "*" {
+		if _, _, err := archive.New(c, g.Timeout).CheckNoFolder(r.Context(), name); errors.Is(err, archive.ErrWouldReplace) {
+			return fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
+		} else if err != nil {
+			return err
+		}
+	}
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
 	b, err := writeIf(ctx, r.Header, c, name, func(o client.PutOptions) (*client.Block, error) {

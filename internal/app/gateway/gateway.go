@@ -233,6 +233,8 @@ func status(err error) int {
 		return http.StatusGatewayTimeout
 	case is(client.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
+	case is(archive.ErrWouldReplace):
+		return http.StatusConflict
 	case is(client.ErrBadInput):
 		return http.StatusBadRequest
 	case is(wire.ErrQuota), is(wire.ErrFull):

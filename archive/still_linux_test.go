@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -74,10 +73,6 @@ func TestAMappedFileThatGoesBackAndForthIsNotSavedAsAMixture(t *testing.T) {
 }
 
 func TestAMappedFileInMemoryThatGoesBackAndForthIsNotSavedAsAMixture(t *testing.T) {
-	onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC)
-	if knownbug.Open(t, "archive-179") {
-		return
-	}
 	if savesMixture(t, onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC)) {
 		t.Error("it was saved as it never was")
 	}
@@ -95,5 +90,46 @@ func TestAMappedFileOnAnOverlayThatGoesBackAndForthIsNotSavedAsAMixture(t *testi
 	defer unix.Unmount(merged, unix.MNT_DETACH)
 	if savesMixture(t, merged) {
 		t.Error("it was saved as it never was")
+	}
+}
+
+// readStill reads a file as an add does, and calls during in its second reading.
+func readStill(t *testing.T, path string, during func()) error {
+	root, err := os.OpenRoot(filepath.Dir(path))
+	check(t, err)
+	defer root.Close()
+	name := filepath.Base(path)
+	return copyFile(lookedAt{t.Context(), sync.OnceFunc(during)}, newTreeWriter(make(chunkMap).save), root, name, &Entry{Path: name})
+}
+
+func TestAWriterThatComesDuringTheReadingIsNoticedAndNotKeptWaiting(t *testing.T) {
+	path := onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC) + "/file"
+	write(t, path, noise(4*proof.MaxBlockBytes))
+	check(t, readStill(t, path, func() {}))
+	open := func() error {
+		file, err := os.OpenFile(path, os.O_RDWR|unix.O_NONBLOCK, 0)
+		if err == nil {
+			file.Close()
+		}
+		return err
+	}
+	if err := readStill(t, path, func() { open() }); err == nil {
+		t.Error("it was saved, though a program wanted to write")
+	}
+	check(t, open())
+}
+
+// A program can put back a file's bytes and the time of its last write, but not that of its last change.
+func TestAFileThatIsOpenForWritingIsSavedOnlyWhileItIsIdle(t *testing.T) {
+	path, data := onFileSystem(t, os.TempDir(), unix.EXT4_SUPER_MAGIC)+"/log", noise(2*proof.MaxBlockBytes)
+	write(t, path, data)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	check(t, err)
+	defer file.Close()
+	check(t, readStill(t, path, func() {}))
+	info, err := file.Stat()
+	check(t, err)
+	if readStill(t, path, func() { file.Write(data); os.Chtimes(path, info.ModTime(), info.ModTime()) }) == nil {
+		t.Error("it was saved, though it was written during the reading")
 	}
 }

@@ -1,0 +1,180 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"testing"
+
+	"lanternpost.org/lanternpost/client"
+)
+
+func treeOf(t *testing.T, files ...string) string {
+	dir := t.TempDir()
+	for _, name := range files {
+		write(t, dir+"/"+name, []byte(name))
+	}
+	return dir
+}
+
+func expectNewestHas(t *testing.T, m *memory, path string) {
+	t.Helper()
+	f, err := (&Archive{blocks: m, chunks: m}).open(t.Context(), "tree", client.GetOptions{})
+	check(t, err)
+	if _, err := f.Lookup(t.Context(), path); err != nil {
+		t.Error(err)
+	}
+}
+
+// inGap is a collection that judges no condition on the name "tree" until that has been written, as across an open gap.
+type inGap struct {
+	*memory
+	revisions int    // that the name had when the gap opened
+	before    func() // runs before each write of it that has no condition
+}
+
+func (c inGap) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
+	if history, _ := c.Log(ctx, name); name == "tree" && !o.IfAbsent && o.IfRevision.IsZero() {
+		c.before()
+	} else if name == "tree" && len(history) == c.revisions {
+		return nil, errors.Join(client.ErrRefused, client.ErrGap)
+	}
+	return c.memory.Put(ctx, name, data, o)
+}
+
+func TestARivalDuringAnAddIsAConflictAndStays(t *testing.T) {
+	for _, earlier := range []int{0, 1} {
+		for _, when := range []string{"during the upload", "during the upload in a gap", "just before the write in a gap"} {
+			a, m := newArchive()
+			other := &Archive{blocks: m, chunks: m}
+			if earlier > 0 {
+				add(t, a, treeOf(t, "old"), "tree")
+			}
+			rival := sync.OnceFunc(func() { add(t, other, treeOf(t, "theirs"), "tree") })
+			o := AddOptions{Added: func(Entry) { rival() }}
+			switch when {
+			case "during the upload in a gap":
+				a.blocks = inGap{m, earlier + 1, func() {}}
+			case "just before the write in a gap":
+				a.blocks, o.Added = inGap{m, earlier, rival}, nil
+			}
+			if _, err := a.Add(t.Context(), treeOf(t, "ours"), "tree", o); !errors.Is(err, client.ErrConflict) {
+				t.Errorf("a rival %s, after %d revisions, gives %v", when, earlier, err)
+			}
+			expectNewestHas(t, m, "theirs")
+			add(t, a, treeOf(t, "ours"), "tree")
+			expectNewestHas(t, m, "ours")
+		}
+	}
+}
+
+func TestTheSameTreeOrAPruneIsNoRival(t *testing.T) {
+	a, m := newArchive()
+	old, _ := add(t, a, treeOf(t, "old"), "tree")
+	dir := treeOf(t, "new")
+	prune := func(Entry) { m.Put(t.Context(), "tree", old.Block.Data, client.PutOptions{}) }
+	_, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: prune})
+	check(t, err)
+	expectNewestHas(t, m, "new")
+
+	dir = treeOf(t, "newer")
+	var theirs *Folder
+	ours, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: func(Entry) { theirs, _ = add(t, a, dir, "tree") }})
+	if check(t, err); ours.Block.Revision != theirs.Block.Revision || ours.Date != theirs.Date {
+		t.Errorf("the same tree is revision %v and %v", ours.Block.Revision, theirs.Block.Revision)
+	}
+}
+
+func TestAnAddWhoseFirstAttemptWasSavedIsNotItsOwnRival(t *testing.T) {
+	a, m := newArchive()
+	lost := client.ErrUnknown
+	a.blocks = troubled{collection: m, put: func(name string, save func() error) (err error) {
+		if err = save(); name == "tree" && lost != nil {
+			err, lost = lost, nil
+		}
+		return err
+	}}
+	if add(t, a, treeOf(t, "ours"), "tree"); len(m.revisions["tree"]) != 1 {
+		t.Errorf("it has %d revisions", len(m.revisions["tree"]))
+	}
+}
+
+func TestWhatWouldHideAFolderOrABlockIsRefused(t *testing.T) {
+	full, mountPoint, marked := treeOf(t, "a", "b"), t.TempDir(), t.TempDir()
+	check(t, os.Mkdir(mountPoint+"/lost+found", 0o700))
+	write(t, marked+"/.not-mounted", nil)
+	for what, c := range map[string]struct {
+		block, rotten bool
+		path          string
+	}{
+		"a folder over a block":                {block: true, path: full},
+		"a folder over an unreadable block":    {block: true, rotten: true, path: full},
+		"an empty folder":                      {path: t.TempDir()},
+		"an empty folder over a lost manifest": {rotten: true, path: t.TempDir()},
+		"only folders":                         {path: mountPoint},
+		"only an empty file":                   {path: marked},
+		"a lone file":                          {path: full + "/a"},
+	} {
+		a, m := newArchive()
+		a.timeout /= 100
+		if c.block {
+			m.save("tree", "a block", 1)
+		} else {
+			add(t, a, full, "tree")
+		}
+		old, puts := m.revisions["tree"][0].Revision, m.puts
+		if c.rotten {
+			a.blocks = rotten{m, old}
+		}
+		for _, dry := range []bool{true, false} {
+			if _, err := a.Add(t.Context(), c.path, "tree", AddOptions{DryRun: dry}); !errors.Is(err, ErrWouldReplace) || m.puts > puts {
+				t.Errorf("%s gives %v, after %d writes", what, err, m.puts-puts)
+			}
+		}
+		f, err := a.Add(t.Context(), c.path, "tree", AddOptions{Replace: true})
+		if check(t, err); f.Replaced.Revision != old || f.Replaced.IsFolder != (!c.block && !c.rotten) || (f.Replaced.Unknown != nil) != c.rotten {
+			t.Errorf("%s has replaced %+v", what, f.Replaced)
+		}
+		a.blocks = m
+		if again, _ := add(t, a, c.path, "tree"); again.Replaced != (Predecessor{}) {
+			t.Errorf("%s: with no change it has replaced %+v", what, again.Replaced)
+		}
+	}
+}
+
+func TestABlockThatAnAddHasNotSeenIsNotReplaced(t *testing.T) {
+	for _, missed := range []int32{0, 1, 2, 3, 4, 100} {
+		a, m := newArchive()
+		add(t, a, treeOf(t, "old"), "tree")
+		o := AddOptions{Added: func(Entry) { m.save("tree", "a block", 1) }}
+		if missed > 0 {
+			o.Added(Entry{})
+			o.Added = nil
+			hesitate(a, m, "tree", missed)
+		}
+		if _, err := a.Add(t.Context(), treeOf(t, "new"), "tree", o); err == nil || string(m.revisions["tree"][0].Data) != "a block" {
+			t.Errorf("a block that %d reads have missed gives %v", missed, err)
+		}
+	}
+}
+
+func TestABlockIsNotPutOverAFolder(t *testing.T) {
+	a, m := newArchive()
+	put := func(name string) error {
+		_, _, err := a.PutBlock(t.Context(), name, func() (*client.Block, error) { return m.save(name, "a block", 1) })
+		return err
+	}
+	check(t, errors.Join(put("block"), put("block")))
+	f, _ := add(t, a, treeOf(t, "a"), "tree")
+	for want, reads := range map[error][]collection{
+		ErrWouldReplace:   {m, rotten{m, f.Block.Revision}},
+		client.ErrRefused: {troubled{collection: m, get: func(string) error { return client.ErrRefused }}},
+	} {
+		for _, a.chunks = range reads {
+			if err := put("tree"); !errors.Is(err, want) || len(m.revisions["tree"]) > 1 {
+				t.Errorf("with %T it gives %v, want %v", a.chunks, err, want)
+			}
+		}
+	}
+}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package archive
-
-import "os"
-
-func watchMappings(*os.File) {}
