@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -53,6 +54,7 @@ type AddOptions struct {
 //
 // The manifest is written last, once every chunk below it is saved, and only if
 // it differs from the newest, or that is unanchored or forked.
+// If the tree would not fit in the quota, the error is a [QuotaError], and nothing is uploaded.
 // If another writer has changed the name since Add began, the error is [client.ErrConflict].
 // A tree that has any home's secret key or token in it is [client.ErrBadInput].
 func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Folder, error) {
@@ -65,6 +67,10 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, err
 	}
 	defer tree.root.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asked := make(chan room, 1)
+	go func() { asked <- a.askRoom(ctx) }()
 	last, err := a.readBase(ctx, name) // first, so that whatever is saved while the tree is read counts as a rival
 	if err != nil {
 		return nil, err
@@ -91,25 +97,27 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		last.Title, titleUnsure = a.titleAmong(ctx, name, last.unread)
 	}
 
+	m := Manifest{Date: last.Date, Title: cmp.Or(o.Title, last.Title), Note: cmp.Or(o.Note, last.Note), space: last.space}
+	room := <-asked
+	err = a.checkRoom(ctx, room, total, func() (int64, error) {
+		trial := m
+		return a.upload(ctx, tree, &trial, AddOptions{DryRun: true, Resend: o.Resend, Progress: new(Progress)})
+	})
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{Name: name, TitleUnsure: titleUnsure, Unkept: tree.unkept.Unkept, QuotaUnchecked: room.unknown, archive: a, pinned: o.DryRun}
+
 	// A name that has no folder is passed over in the list, so it can be entered while the chunks are uploaded.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	listed := make(chan enlisting, 1)
 	if !o.DryRun {
 		go func() { listed <- a.enlist(ctx, name) }()
 	}
 
-	u := &uploader{AddOptions: o, archive: a, space: last.space, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
-	w := newTreeWriter(u.save)
-	m := Manifest{Date: last.Date, Title: cmp.Or(o.Title, last.Title), Note: cmp.Or(o.Note, last.Note), space: last.space}
-	if err = tree.copyTo(u.uploads.ctx, w, o); err == nil {
-		m.root, err = w.finish()
-	}
-	if err := u.uploads.finish(err); err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err) // the manifest was not sent, whatever became of a chunk that was cut short
-	}
-	if m.Counts = w.Counts; o.DryRun {
-		return &Folder{Manifest: m, Name: name, TitleUnsure: titleUnsure, archive: a, pinned: true}, nil
+	if _, err := a.upload(ctx, tree, &m, o); err != nil {
+		return nil, err
+	} else if f.Manifest = m; o.DryRun {
+		return f, nil
 	}
 
 	// The name is listed first, so that no interruption leaves a saved folder out.
@@ -121,7 +129,6 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		list.err = a.enlistElsewhere(ctx, name)
 	}
 
-	var replaced Predecessor
 	block := a.kept(ctx, a.blocks, name)
 	unchanged := func() bool { return block != nil && !o.Resend && contentOf(block) == proof.ContentRoot(m.encode()) }
 	if unchanged() {
@@ -132,13 +139,31 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		if block, err = a.commit(ctx, name, &m, last); err != nil {
 			return nil, err
 		}
-		replaced = last.holds
+		f.Replaced = last.holds
 	}
 	block.Data = m.encode()
 	if list.err != nil {
 		list = a.enlist(ctx, name) // the manifest has waited for its own cohort, and the list's may be back too
 	}
-	return &Folder{Manifest: m, Name: name, Block: block, Unlisted: list.err, ListGap: list.gap, Replaced: replaced, TitleUnsure: titleUnsure, archive: a}, nil
+	f.Manifest, f.Block, f.Unlisted, f.ListGap = m, block, list.err, list.gap
+	return f, nil
+}
+
+// upload stores the chunks of a tree, and gives m their root and counts.
+// It returns what the new chunks count against a quota, with their manifest if there are any.
+func (a *Archive) upload(ctx context.Context, tree *diskTree, m *Manifest, o AddOptions) (charged int64, err error) {
+	u := &uploader{AddOptions: o, archive: a, space: m.space, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
+	w := newTreeWriter(u.save)
+	if err = tree.copyTo(u.uploads.ctx, w, o); err == nil {
+		m.root, err = w.finish()
+	}
+	if err := u.uploads.finish(err); err != nil {
+		return 0, cmp.Or(context.Cause(ctx), err) // the manifest was not sent, whatever became of a chunk that was cut short
+	}
+	if m.Counts, charged = w.Counts, u.charged.Load(); charged > 0 {
+		charged += int64(len(m.encode())) + client.RevisionOverheadBytes + listBytes
+	}
+	return charged, nil
 }
 
 // confirm reads a name again, strictly, if b is unconfirmed. An ordinary read does not wait for
@@ -202,6 +227,7 @@ type uploader struct {
 	space   Space
 	uploads transfers
 	sent    *recent.Map[proof.Hash, bool]
+	charged atomic.Int64 // what the chunks that were sent count against a quota
 }
 
 // save is a sink.
@@ -224,10 +250,18 @@ func (u *uploader) save(chunk []byte, isContent bool) (blob, error) {
 func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *share) error {
 	a := u.archive
 	moved, salt, err := hedge(ctx, &a.writes, b.names(), func(ctx context.Context, salt int, name string, alive func()) (bool, error) {
-		if !u.Resend && a.has(ctx, name, b.Hash, stored) {
+		var newest *client.Block
+		if !u.Resend {
+			newest = a.newestProof(ctx, a.chunks, name)
+		}
+		if a.has(ctx, name, newest, b.Hash, stored) {
 			return false, nil
 		} else if u.DryRun {
 			return true, nil
+		}
+		// Members mend a lost revision from a new one that has the same bytes.
+		if newest != nil && !newest.Kept && contentOf(newest) != proof.ContentRoot(stored) {
+			u.Progress.Unmended.Add(1)
 		}
 		_, err := a.put(ctx, a.chunks, name, stored, client.PutOptions{Progress: func(bytes int) {
 			alive()
@@ -243,6 +277,7 @@ func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *sha
 	}
 	if moved {
 		u.Progress.Moved.Add(share.size)
+		u.charged.Add(int64(len(stored)) + client.RevisionOverheadBytes)
 	}
 	if salt > 0 {
 		u.Progress.Diverted.Add(1)

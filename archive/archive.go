@@ -51,8 +51,9 @@ type Archive struct {
 	// Cache, if it is set before the first call, keeps the chunks that are read.
 	Cache *Cache
 
-	blocks        collection // for manifests and the catalogue
-	chunks        collection // the same, but without floors
+	blocks        collection                                  // for manifests and the catalogue
+	chunks        collection                                  // the same, but without floors
+	usage         func(context.Context) (client.Usage, error) // nil if there can be no quota
 	timeout       time.Duration
 	reads, writes pace
 	caller        *client.Client // says which caveats are errors; if it is nil, none are
@@ -62,7 +63,7 @@ type Archive struct {
 // block even while its bytes are moving. A whole transfer takes as long as its context allows.
 func New(c *client.Client, timeout time.Duration) *Archive {
 	blocks := c.AllowCaveats()
-	return &Archive{blocks: blocks, chunks: blocks.WithoutFloors(), timeout: timeout, caller: c}
+	return &Archive{blocks: blocks, chunks: blocks.WithoutFloors(), usage: c.Usage, timeout: timeout, caller: c}
 }
 
 // heed returns the error, if any, that goes beside an answer with that caveat.
@@ -80,6 +81,9 @@ type Progress struct {
 	Moved atomic.Int64 // of those, sent or fetched: the rest were there already
 
 	Diverted atomic.Int64 // how many chunks were saved in another cohort, because the first was stalled
+	// Unmended is how many chunks were saved over a revision that few members hold, and that has other bytes for them,
+	// as when another release has compressed it. If that revision is lost it stays so, though no file lacks anything.
+	Unmended atomic.Int64
 }
 
 // A share is one chunk's part in a Progress. On a slow line it is counted bit by bit.

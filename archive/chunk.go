@@ -196,22 +196,31 @@ func (a *Archive) inHistory(ctx context.Context, name string, hash proof.Hash, p
 // kept returns the proof of a block's newest revision, if enough members say that they hold it.
 // Any trouble counts as no, since writing the content again is always safe.
 func (a *Archive) kept(ctx context.Context, in collection, name string) *client.Block {
+	if block := a.newestProof(ctx, in, name); block != nil && block.Kept {
+		return block
+	}
+	return nil
+}
+
+// newestProof returns a block's newest revision without its bytes, or nil if there is any trouble.
+func (a *Archive) newestProof(ctx context.Context, in collection, name string) *client.Block {
 	block, err := a.get(ctx, in, name, client.GetOptions{NoBytes: true})
 	if err == nil && !block.Kept && !block.Fresh {
 		// Too few may have been heard, and waiting for them is cheaper than uploading.
-		block, err = a.get(ctx, in, name, client.GetOptions{NoBytes: true, Strict: true})
+		if strict, err := a.get(ctx, in, name, client.GetOptions{NoBytes: true, Strict: true}); err == nil {
+			return strict
+		}
 	}
-	if err != nil || !block.Kept {
+	if err != nil {
 		return nil
 	}
 	return block
 }
 
-// has reports whether the network keeps a chunk under a name. Stored is what we would put there.
-func (a *Archive) has(ctx context.Context, name string, hash proof.Hash, stored []byte) bool {
-	b := a.kept(ctx, a.chunks, name)
-	if b == nil || contentOf(b) == proof.ContentRoot(stored) {
-		return b != nil
+// has reports whether b, which is the newest revision under a name or nil, keeps a chunk. Stored is what we would put there.
+func (a *Archive) has(ctx context.Context, name string, b *client.Block, hash proof.Hash, stored []byte) bool {
+	if b == nil || !b.Kept || contentOf(b) == proof.ContentRoot(stored) {
+		return b != nil && b.Kept
 	}
 	// Another version of the compressor may have written it.
 	_, _, err := a.inRevision(ctx, name, hash, client.GetOptions{Revision: b.Revision})

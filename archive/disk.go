@@ -22,6 +22,8 @@ type diskTree struct {
 	exclude exclusions
 	// If the tree is a lone file, lone is its name in root, and alias the name that it is stored under.
 	lone, alias string
+
+	unkept unkeptFinder // filled by measure
 }
 
 func openTree(at string, exclude []string) (*diskTree, error) {
@@ -140,6 +142,7 @@ func within(in *os.Root, err error) error { return fmt.Errorf("in %s: %w", in.Na
 // has two meanings, so that nothing of it is uploaded. So it fails if it cannot see the whole tree.
 func (t *diskTree) measure() (total Counts, err error) {
 	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) (secret error) {
+		t.unkept.look(in.Name()+"/"+info.Name(), info, at)
 		if info.IsDir() || info.Mode().Type() == fs.ModeSymlink {
 			total.FoldersAndLinks++
 		}

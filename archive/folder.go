@@ -112,6 +112,9 @@ type Folder struct {
 	Replaced Predecessor // zero if Add had nothing to write
 	// TitleUnsure means that Add was given no title and could not read the newest revision's, so Title is an older one's, or empty.
 	TitleUnsure bool
+	// QuotaUnchecked says why Add could not find out whether there is a quota, or how much of it is left.
+	QuotaUnchecked error
+	Unkept         Unkept
 
 	archive *Archive
 	pinned  bool // it was asked for by its revision, or is a dry run's, so no newer one matters

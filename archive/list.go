@@ -21,6 +21,8 @@ type List struct {
 	Unconfirmed bool
 	// Unread has the names whose folders are left out because a gap has taken them, or all that this client has seen of them.
 	Unread []string
+	// Unanswered has the names whose folders are left out because too few members answered for them. The list is then Unconfirmed.
+	Unanswered []string
 	// Newer has the names whose folders are left out because they have a newer format than this program knows.
 	Newer []string
 }
@@ -105,7 +107,9 @@ func (a *Archive) list(ctx context.Context, strict bool, found func(*Folder)) (*
 			f, err := a.open(ctx, c.names[i], client.GetOptions{Strict: strict})
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
+			if err != nil && (strict && errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrGap) || ctx.Err() != nil) {
+				return err
+			} else if err != nil {
 				return l.leaveOut(c.names[i], err)
 			}
 			found(f)
@@ -118,8 +122,11 @@ func (a *Archive) list(ctx context.Context, strict bool, found func(*Folder)) (*
 	}
 	slices.SortFunc(l.Folders, func(s, t Summary) int { return strings.Compare(s.Name, t.Name) })
 	slices.Sort(l.Unread)
+	slices.Sort(l.Unanswered)
 	slices.Sort(l.Newer)
 	switch {
+	case len(l.Folders) == 0 && len(l.Unanswered) > 0:
+		return nil, fmt.Errorf("%w: no folder of the list could be read, such as %q", client.ErrRefused, l.Unanswered[0])
 	case !strict || l.Fresh():
 		return l, nil
 	case l.AnyGap():
@@ -139,6 +146,10 @@ func (l *List) leaveOut(name string, err error) error {
 		l.Newer = append(l.Newer, name)
 	case errors.Is(err, ErrFormat):
 		l.Unconfirmed = l.Unconfirmed || errors.Is(err, client.ErrRefused)
+	case errors.Is(err, client.ErrRefused):
+		if l.Unconfirmed = true; !errors.Is(err, client.ErrDeleted) {
+			l.Unanswered = append(l.Unanswered, name)
+		}
 	case !errors.Is(err, client.ErrAbsent):
 		return err
 	}

@@ -583,16 +583,17 @@ func (r *restorer) write(e Entry, from source) error {
 
 // fill gives a draft the bytes and attributes of e.
 func (r *restorer) fill(out *os.File, draft string, e Entry, from source) error {
+	w := sparseWriter{file: out}
 	for data, err := range from.file(e, 0, e.Size) {
 		if err == nil {
-			_, err = out.Write(data)
+			err = w.write(data)
 		}
 		if err != nil {
 			return err
 		}
 		r.progress.Moved.Add(int64(len(data)))
 	}
-	return errors.Join(out.Chmod(e.Perm), setTime(r.root, draft, e.Modified), syncFile(out))
+	return errors.Join(w.finish(), out.Chmod(e.Perm), setTime(r.root, draft, e.Modified), syncFile(out))
 }
 
 // alreadyThere wants the attributes to be right too: the file may be a hard link

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,12 +11,14 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/storage/floors"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -179,6 +182,54 @@ func TestOfWritersWhoAddAtOnceOnlyOneSucceeds(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAddingTheSameBytesAgainEndsALoss(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(7))
+	dir, text := t.TempDir(), make([]byte, 200_000)
+	rand.Read(text)
+	n.Must(os.WriteFile(filepath.Join(dir, "scan"), text, 0o644))
+	a := archive.New(n.NewClient(), 0)
+	folder, err := a.Add(t.Context(), dir, "papers", archive.AddOptions{})
+	n.Must(err)
+	name := ".lanternpost/chunk/" + archive.ChunkID{Space: archive.Space(folder.Block.Data[4+6+2+5:]), Hash: proof.ContentRoot(text)}.String()
+	chunk, err := n.NewClient().Get(t.Context(), name, client.GetOptions{})
+	n.Must(err)
+	n.awaitCopies(chunk.Proof)
+	n.each(n.Peers(), (*testbed.Node).Pause)
+	n.each(n.Peers(), func(m *testbed.Node) error { return m.FlipBit(chunk.Data) })
+	n.each(n.Peers(), (*testbed.Node).Resume)
+	n.Eventually("the loss is reported", func() bool {
+		n.NewClient().Get(n.within(time.Second), name, client.GetOptions{})
+		return len(n.findings("loss")) > 0
+	})
+
+	_, err = a.Add(t.Context(), dir, "papers", archive.AddOptions{})
+	n.Must(err)
+	n.awaitCopies(chunk.Proof)
+	n.awaitStatus("the verdict is ok", func(s *client.Status) bool { return s.State == client.OK })
+}
+
+func TestAnAddOverTheQuotaLeavesTheCollectionWritable(t *testing.T) {
+	slow.Test(t)
+	n := start(t, plan(12))
+	owner, offer := proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1, QuotaBytes: 5 << 20}
+	network := n.observer.Network()
+	n.Must(network.Register(n.within(time.Minute), owner, record.Invite(n.Genesis.Network, n.Owner, proof.NewSecret(), offer).String()))
+	c := network.Client(owner, nil)
+	dir, text := t.TempDir(), make([]byte, 3<<20)
+	rand.Read(text)
+	n.Must(os.WriteFile(filepath.Join(dir, "scan"), text, 0o644))
+	a := archive.New(c, 0)
+	_, err := a.Add(t.Context(), dir, "first", archive.AddOptions{})
+	n.Must(err)
+	_, err = a.Add(t.Context(), dir, "second", archive.AddOptions{})
+	if over, ok := errors.AsType[*archive.QuotaError](err); !ok || over.Bytes < 3<<20 {
+		t.Fatalf("a second copy gives %v", err)
+	}
+	_, err = c.Put(t.Context(), "letter", text[:1<<20], client.PutOptions{})
+	n.Must(err)
 }
 
 // Every copy of a chunk rots, and the owner adds the folder again from the original files, as the operator's guide says.

@@ -71,6 +71,14 @@ The background weighing alone would let a fast writer overshoot by a heartbeat's
 check comes before the signature's, and a stranger could run the count up. So a member weighs the seat again when the collection
 has grown, anywhere in its store, by enough to have crossed the limit. An honest collection causes that about once in 64 MiB at most.
 
+## Checking before an add
+
+One `add` over the quota left nothing to restore, and a collection that took no more writes, since nothing frees chunks. So `add` asks the stewards for their last count, and takes the middle one of a quorum's answers.
+
+The tree's plain size would refuse every second `add` of a folder that fills half the quota. To weigh every tree exactly would read and compress it once more. So only a tree whose plain size does not fit is weighed.
+The count lacks up to two heartbeats of writes, which is all of the last `add` in a script. So each answer has its age, and `add` waits for a newer one if that much time at 1 Gbit/s could change the outcome.
+Members could give a fresher count, but the client would have to ask every cohort.
+
 ## What is left
 
 - A collection without a quota has no limit in a cohort either, and each collection of one owner has its own 64 MiB.

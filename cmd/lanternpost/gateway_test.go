@@ -216,7 +216,9 @@ func testGatewayRefusals(t *testing.T, n *network) {
 func testNewerFolder(t *testing.T, n *network) {
 	raw, token := blocks(t, n)
 	n.owner(t).run("add", t.TempDir(), "later")
-	raw.put(200, "later", "LPA\x04"+raw.get(200, "later").body[4:], token)
+	raw.put(409, "later", "a block", token).mentions("?replace")
+	raw.put(200, "later?replace", "LPA\x04"+raw.get(200, "later").body[4:], token)
+	raw.put(409, "later", "a block", token)
 	defer raw.expect(200, http.MethodDelete, "later", nil, token)
 
 	files := browser{t, n.Gateway + "/files/" + n.Collection.String() + "/"}

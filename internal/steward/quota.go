@@ -2,6 +2,7 @@ package steward
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ func (s *steward) watchQuotas() {
 		if !s.replica.caughtUp.Load() || s.seat() < 0 {
 			continue
 		}
+		began, census := time.Now(), new(quota.Census)
 		for _, c := range ledger.Query(s.read, func(l *ledger.State) []*ledger.Collection { return l.Collections(version, math.MaxInt) }) {
 			version = c.Version
 			if c.QuotaBytes > 0 {
@@ -31,14 +33,17 @@ func (s *steward) watchQuotas() {
 			}
 		}
 		if len(quotas) > 0 {
-			s.takeCensus(quotas)
+			census = s.takeCensus(quotas)
+		}
+		if census != nil {
+			s.lastCount.Store(&count{census, began})
 		}
 	}
 }
 
 // takeCensus stops a collection as soon as a part of the round shows it to be
-// spent, and lets one go on only when the whole round does not.
-func (s *steward) takeCensus(quotas map[proof.Key]int64) {
+// spent, and lets one go on only when the whole round does not. It returns nil if the steward stops meanwhile.
+func (s *steward) takeCensus(quotas map[proof.Key]int64) *quota.Census {
 	census := quota.NewCensus(s.Genesis.Threshold, ledger.Query(s.read, (*ledger.State).Status).Cohorts, quotas)
 	var from proof.BlockID
 	for {
@@ -48,11 +53,11 @@ func (s *steward) takeCensus(quotas map[proof.Key]int64) {
 		census.Visit(rpc.NewLink(s.ctx, s.caller), cohorts)
 		if !more {
 			s.setSpent(census.Spent())
-			return
+			return census
 		}
 		s.setSpent(slices.Concat(s.spent.Load().Collections, census.Spent()))
 		if !s.sleep(time.Second) {
-			return
+			return nil
 		}
 	}
 }
@@ -85,4 +90,28 @@ func (s *steward) setSpent(collections []proof.Key) {
 	if s.spent.Swap(spent).Edition != spent.Edition {
 		s.Log.Info("collections that have spent their quota", "count", len(spent.Collections))
 	}
+}
+
+// A count is a census that has been round all cohorts, and no longer changes.
+type count struct {
+	*quota.Census
+	began time.Time
+}
+
+func (s *steward) usage(m *wire.AskUsage) (wire.Message, error) {
+	reply := new(wire.Usage)
+	s.read(func(l *ledger.State) {
+		if c := l.Collection(m.Owner); c != nil {
+			reply.QuotaBytes = c.QuotaBytes
+		}
+	})
+	if reply.QuotaBytes == 0 {
+		return reply, nil
+	}
+	last := s.lastCount.Load()
+	if last == nil {
+		return nil, fmt.Errorf("%w: this steward has yet to count the collections", wire.ErrBusy)
+	}
+	reply.Bytes, reply.Age = last.Bytes(m.Owner), time.Since(last.began)
+	return reply, nil
 }

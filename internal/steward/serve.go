@@ -96,6 +96,8 @@ func (s *steward) answerFromLedger(from proof.Key, request wire.Message) (wire.M
 		return ledger.Query(s.read, func(l *ledger.State) *wire.Motions {
 			return &wire.Motions{Open: l.Motions(), Serial: l.Serial(m.Voter, record.KindVote)}
 		}), nil
+	case *wire.AskUsage:
+		return s.usage(m)
 	case *wire.ListInvitations:
 		return s.listInvitations(m), nil
 	case *wire.Accuse:

@@ -100,6 +100,7 @@ type steward struct {
 	recalls     sync.WaitGroup // the tasks that fetch other stewards' marks
 	epochLog    epochlog.Dir
 	spent       atomic.Pointer[wire.Spent]
+	lastCount   atomic.Pointer[count]
 	seated      chan seating // peers to nudge
 }
 

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -10,7 +12,12 @@ func init() {
 	define[Weights](95, Repair, large)
 	define[ListSpent](96, Repair, small)
 	define[Spent](97, Repair, large)
+	define[AskUsage](180, Control, small)
+	define[Usage](181, Control, small)
 }
+
+// RecordBytes is what a revision or a pending proposal counts against a quota besides its content.
+const RecordBytes = 2 << 10
 
 // MaxWeights bounds the collections in one message about quotas.
 const MaxWeights = 1 << 14
@@ -55,4 +62,24 @@ type Spent struct {
 func (m *Spent) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Edition)
 	codec.List(c, &m.Collections, MaxWeights)
+}
+
+// AskUsage asks a steward how much of its quota a collection has taken. The reply is Usage.
+type AskUsage struct {
+	Owner proof.Key
+}
+
+func (m *AskUsage) Code(c *codec.Coder) { m.Owner.Code(c) }
+
+// Usage is one steward's word on a collection. It is all zero for one that has no quota, or is not registered.
+type Usage struct {
+	QuotaBytes int64
+	Bytes      int64         // by the last whole census
+	Age        time.Duration // since that census began
+}
+
+func (m *Usage) Code(c *codec.Coder) {
+	codec.Uint(c, &m.QuotaBytes)
+	codec.Uint(c, &m.Bytes)
+	codec.Uint(c, &m.Age)
 }

@@ -197,6 +197,8 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		stop()
 		if errors.Is(err, wire.ErrQuota) {
 			return folderOverQuota(err)
+		} else if _, over := errors.AsType[*archive.QuotaError](err); over {
+			return fmt.Errorf(`%w; leave something out, or have the quota raised and run "lanternpost register" with the new invitation`, err)
 		} else if errors.Is(err, client.ErrConflict) {
 			return fmt.Errorf(`%w; see what it has with "lanternpost ls", since to add again would put this tree in its place`, err)
 		} else if err != nil {
@@ -205,11 +207,14 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		moved := progress.Moved.Load()
 		result := struct {
 			folderResult
-			Uploaded int64 `json:"uploaded"` // bytes of files, before compression
-			Diverted int64 `json:"diverted_chunks,omitempty"`
-			Unlisted bool  `json:"unlisted,omitempty"`
-			ListGap  bool  `json:"list_gap,omitempty"`
-		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.ListGap && !cmd.MendList}
+			Uploaded   int64 `json:"uploaded"` // bytes of files, before compression
+			Diverted   int64 `json:"diverted_chunks,omitempty"`
+			Unlisted   bool  `json:"unlisted,omitempty"`
+			ListGap    bool  `json:"list_gap,omitempty"`
+			HardLinks  int64 `json:"hard_links_not_kept,omitempty"`
+			Attributes int64 `json:"attributes_not_kept,omitempty"`
+		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.ListGap && !cmd.MendList, folder.Unkept.HardLinks.Count, folder.Unkept.Attributes.Count}
+		warnOfAdd(folder, progress)
 		if folder.TitleUnsure {
 			warn("the last revision of %q could not be read, so its title is taken to be %q; if that is wrong, add it again with --title", cmd.Name, folder.Title)
 		}
@@ -227,6 +232,23 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		}
 		return g.print(result, "saved revision %v: %d files, %v, of which %v had to be uploaded", folder.Block.Revision, folder.Files, size(folder.Bytes), size(moved))
 	})
+}
+
+// warnOfAdd says what an add has not kept, checked or mended.
+func warnOfAdd(folder *archive.Folder, progress *archive.Progress) {
+	if links := folder.Unkept.HardLinks; links.Count > 0 {
+		warn("hard links are not kept, so restore makes a separate copy for each; this tree has %d, such as %q", links.Count, links.First)
+	}
+	if tagged := folder.Unkept.Attributes; tagged.Count > 0 {
+		warn("extended attributes and access control lists are not kept; this tree has them on %d of its files and folders, such as %q", tagged.Count, tagged.First)
+	}
+	if folder.QuotaUnchecked != nil {
+		warn("could not find out beforehand whether this fits in the collection's quota, if it has one: %v", folder.QuotaUnchecked)
+	}
+	if n := progress.Unmended.Load(); n > 0 {
+		warn("%d missing chunks are saved again, but not in the same bytes as before, as when another release has compressed them; "+
+			`the files are whole, but if "lanternpost findings" reports their loss, that stays until the stewards acknowledge it`, n)
+	}
 }
 
 const mendListAdvice = `once every folder is listed again, "add --mend-list" ends this`

@@ -61,6 +61,9 @@ func warnOfList(list *archive.List) {
 	for _, name := range list.Unread {
 		warn("%q is left out: its newest revision may have been lost", name)
 	}
+	for _, name := range list.Unanswered {
+		warn("%q is left out: its newest revision could not be read", name)
+	}
 	for _, name := range list.Newer {
 		warn("%q is left out: it has a newer format than this program knows, so upgrade", name)
 	}

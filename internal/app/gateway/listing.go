@@ -107,6 +107,9 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 	for _, f := range list.Folders {
 		page.add(row{f.Name + "/", link(linkName(list, f.Name)) + "/", humanize.IBytes(uint64(f.Bytes)), "revision " + f.Revision.String()})
 	}
+	for _, name := range list.Unanswered {
+		page.add(row{name + "/", link(linkName(list, name)) + "/", "", "could not be read just now"})
+	}
 	for _, name := range list.Newer { // a mirror then reports that it cannot follow the link, and keeps its copy
 		page.add(row{name + "/", link(linkName(list, name)) + "/", "", "in a newer format than this gateway knows"})
 	}
@@ -120,7 +123,7 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 func linkName(list *archive.List, name string) string {
 	taken := func(segment string) bool {
 		_, found := slices.BinarySearchFunc(list.Folders, segment, func(f archive.Summary, name string) int { return strings.Compare(f.Name, name) })
-		return found || slices.Contains(list.Newer, segment)
+		return found || slices.Contains(list.Newer, segment) || slices.Contains(list.Unanswered, segment)
 	}
 	if wide := widen(name); !taken(wide) && !strings.Contains(name, wideSlash) {
 		return wide

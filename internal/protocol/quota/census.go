@@ -111,3 +111,11 @@ func (c *Census) Spent() (spent []proof.Key) {
 	slices.SortFunc(spent, proof.Key.Compare)
 	return spent
 }
+
+// Bytes returns what a collection has in the cohorts visited so far.
+func (c *Census) Bytes(collection proof.Key) int64 {
+	if t := c.tallies[collection]; t != nil {
+		return t.total()
+	}
+	return 0
+}

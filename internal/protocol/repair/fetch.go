@@ -178,6 +178,7 @@ func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) error 
 	if s.copies = d.fewestCopies; !s.older {
 		return err
 	}
+	r.mendFromTwins(page)
 	switch {
 	case err == nil:
 		r.timeMisses(link, s, d, page)

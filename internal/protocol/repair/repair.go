@@ -291,6 +291,8 @@ func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 		r.fetchAlarm.ring()
 	case !added.New && added.GainedBytes:
 		r.noteRestored(v.Ref())
+	case added.New:
+		r.wakeForTwin(v.Ref().Block)
 	}
 	switch {
 	case added.New && v.Verdict() == proof.Unanchored:

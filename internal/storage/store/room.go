@@ -5,12 +5,13 @@ import (
 	"errors"
 
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // RecordBytes is about what a revision or a pending proposal takes on disk besides
 // its content: the proposal twice, the votes, the stamp, and its keys in the index.
-const RecordBytes = 2 << 10
+const RecordBytes = wire.RecordBytes
 
 // Weight returns what a revision or a pending proposal of some size is charged to its collection.
 func Weight(size uint32) int64 { return int64(size) + RecordBytes }
