@@ -32,12 +32,14 @@ func beginWatch(file *os.File) (*watch, error) {
 	if refusal == nil {
 		_, refusal = unix.FcntlInt(uintptr(w.fd), unix.F_SETLEASE, unix.F_RDLCK)
 	}
+	w.leased = refusal == nil
+	mayBeInMemory := w.kind == unix.OVERLAYFS_SUPER_MAGIC && !isOnDisk(w.fd)
 	const unsure = "and on this file system nothing would show a change while it is read, so no revision was saved"
-	switch w.leased = refusal == nil; {
-	case w.leased, !w.inMemory() && (w.kind != unix.OVERLAYFS_SUPER_MAGIC || refusal != unix.EAGAIN): // what is under an overlay may be in memory
-	case refusal == unix.EAGAIN:
+	switch {
+	case (w.inMemory() || mayBeInMemory) && refusal == unix.EAGAIN, mayBeInMemory && changedSinceBoot(w.fd) && isMappedForWriting(w.fd):
+		w.end()
 		return nil, fmt.Errorf("a program has %s open for writing, %s; stop that program, or exclude the file", w.name, unsure)
-	default:
+	case w.inMemory() && !w.leased:
 		return nil, fmt.Errorf("%s cannot be kept from writers (%v), %s; run this as its owner, or add a copy", w.name, refusal, unsure)
 	}
 	if w.kind == unix.OVERLAYFS_SUPER_MAGIC {

@@ -38,6 +38,7 @@ func savesMixture(t *testing.T, dir string) bool {
 	mapped, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	check(t, err)
 	defer unix.Munmap(mapped)
+	check(t, file.Close()) // the mapping outlives it
 
 	raise, lower := func() { mapped[size-1] = 1; mapped[0] = 1 }, func() { mapped[0] = 0; mapped[size-1] = 0 }
 	raise()
@@ -79,7 +80,11 @@ func TestAMappedFileInMemoryThatGoesBackAndForthIsNotSavedAsAMixture(t *testing.
 }
 
 func TestAMappedFileOnAnOverlayThatGoesBackAndForthIsNotSavedAsAMixture(t *testing.T) {
-	dir := onFileSystem(t, os.TempDir(), unix.EXT4_SUPER_MAGIC)
+	testOverlay(t, onFileSystem(t, os.TempDir(), unix.EXT4_SUPER_MAGIC))
+	testOverlay(t, onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC))
+}
+
+func testOverlay(t *testing.T, dir string) {
 	for _, name := range []string{"lower", "upper", "work", "merged"} {
 		check(t, os.Mkdir(filepath.Join(dir, name), 0o755))
 	}
@@ -89,8 +94,9 @@ func TestAMappedFileOnAnOverlayThatGoesBackAndForthIsNotSavedAsAMixture(t *testi
 	}
 	defer unix.Unmount(merged, unix.MNT_DETACH)
 	if savesMixture(t, merged) {
-		t.Error("it was saved as it never was")
+		t.Errorf("in %s it was saved as it never was", dir)
 	}
+	check(t, readStill(t, merged+"/flags", func() {}))
 }
 
 // readStill reads a file as an add does, and calls during in its second reading.
