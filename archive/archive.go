@@ -20,6 +20,9 @@ var (
 	ErrFormat = errors.New("not a stored folder")
 	// ErrNewerFormat reports a folder that a later release has stored. It is also ErrFormat.
 	ErrNewerFormat = fmt.Errorf("%w that this program can read: it has a newer format, so upgrade", ErrFormat)
+	// ErrWouldReplace reports a write that would hide what its name holds behind something of another kind, or behind nothing.
+	// Nothing was written. It is also [client.ErrBadInput].
+	ErrWouldReplace = fmt.Errorf("%w: nothing was written", client.ErrBadInput)
 	// ErrMismatch reports files that are not the ones a receipt names.
 	ErrMismatch = errors.New("files do not match the receipt")
 )
@@ -48,8 +51,9 @@ type Archive struct {
 	// Cache, if it is set before the first call, keeps the chunks that are read.
 	Cache *Cache
 
-	blocks        collection // for manifests and the catalogue
-	chunks        collection // the same, but without floors
+	blocks        collection                                  // for manifests and the catalogue
+	chunks        collection                                  // the same, but without floors
+	usage         func(context.Context) (client.Usage, error) // nil if there can be no quota
 	timeout       time.Duration
 	reads, writes pace
 	caller        *client.Client // says which caveats are errors; if it is nil, none are
@@ -59,7 +63,7 @@ type Archive struct {
 // block even while its bytes are moving. A whole transfer takes as long as its context allows.
 func New(c *client.Client, timeout time.Duration) *Archive {
 	blocks := c.AllowCaveats()
-	return &Archive{blocks: blocks, chunks: blocks.WithoutFloors(), timeout: timeout, caller: c}
+	return &Archive{blocks: blocks, chunks: blocks.WithoutFloors(), usage: c.Usage, timeout: timeout, caller: c}
 }
 
 // heed returns the error, if any, that goes beside an answer with that caveat.
@@ -77,6 +81,9 @@ type Progress struct {
 	Moved atomic.Int64 // of those, sent or fetched: the rest were there already
 
 	Diverted atomic.Int64 // how many chunks were saved in another cohort, because the first was stalled
+	// Unmended is how many chunks were saved over a revision that few members hold, and that has other bytes for them,
+	// as when another release has compressed it. If that revision is lost it stays so, though no file lacks anything.
+	Unmended atomic.Int64
 }
 
 // A share is one chunk's part in a Progress. On a slow line it is counted bit by bit.
@@ -135,22 +142,6 @@ func (a *Archive) log(ctx context.Context, in collection, name string) ([]*clien
 	ctx, cancel := client.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	return in.Log(ctx, name)
-}
-
-// commit saves a manifest. That has one place, so it can only try there again.
-// Once an attempt may have taken effect, no later failure can say that nothing was written.
-func (a *Archive) commit(ctx context.Context, name string, data []byte) (b *client.Block, err error) {
-	var unknown error
-	err = a.persist(ctx, func() (err error) {
-		if b, err = a.put(ctx, a.blocks, name, data, client.PutOptions{}); errors.Is(err, client.ErrUnknown) {
-			unknown = err
-		}
-		return err
-	})
-	if err != nil {
-		return nil, cmp.Or(unknown, err)
-	}
-	return b, nil
 }
 
 // transfers runs many transfers of chunks at once, until one fails.
