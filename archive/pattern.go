@@ -20,9 +20,6 @@ import (
 	"lanternpost.org/lanternpost/client"
 )
 
-// maxAlternatives bounds what the braces of one pattern may stand for.
-const maxAlternatives = 1024
-
 // A subject is a file or folder that patterns are matched against.
 type subject struct {
 	path   string // from the top of the tree
@@ -104,7 +101,7 @@ func (p patternReader) read(patterns []string) (list exclusions, _ error) {
 			return nil, fmt.Errorf("%w: the braces in %q stand for more than %d patterns", client.ErrBadInput, pattern, maxAlternatives)
 		}
 		var asName []reading // the braces may be a part of a name
-		if len(texts) > 1 {
+		if texts[0] != pattern {
 			asName = p.readings(pattern, escapeBrackets.Replace)
 		}
 		for _, text := range sortedSet(texts) {
@@ -135,22 +132,29 @@ func (p patternReader) exclusion(text string) *exclusion {
 // asGlob spells a pattern whose braces have been expanded as the matcher wants it. Any that are left are a part of a name.
 func asGlob(text string) string {
 	var glob strings.Builder
-	escaped := false
-	for _, c := range []byte(text) {
-		if !escaped && (c == '{' || c == '}') {
+	escaped, first := false, -1 // where the first member of the class that is open would be
+	for i, c := range []byte(spellOutClasses.Replace(text)) {
+		switch {
+		case escaped:
+		case c == '{', c == '}', c == ']' && i == first:
 			glob.WriteByte('\\')
+		case c == ']':
+			first = -1
+		case c == '[' && first < 0, (c == '!' || c == '^') && i == first && strings.HasSuffix(glob.String(), "["):
+			first = i + 1
 		}
 		glob.WriteByte(c)
 		escaped = !escaped && c == '\\'
 	}
-	return spellOutClasses.Replace(glob.String())
+	return glob.String()
 }
 
 // newReading returns one reading, or none if its glob is not valid.
 func newReading(glob string, in scope, dirsOnly bool) []reading {
 	if folder, all := strings.CutSuffix(glob, "/***"); all { // rsync's way to name a folder and all that is in it
-		glob = folder
-	} else if strings.HasSuffix(glob, "/**") { // which the matcher would take for the folder itself too
+		glob, dirsOnly = folder, true
+	}
+	if glob = starsInName.ReplaceAllLiteralString(glob, "**"); strings.HasSuffix(glob, "/**") { // which the matcher would take for the folder itself too
 		glob += "/*"
 	}
 	if glob = norm.NFC.String(asUTF8(glob)); !doublestar.ValidatePattern(glob) {
@@ -245,7 +249,7 @@ func (p patternReader) asPath(from, text string, spell func(string) string) (rea
 			return readings
 		}
 	}
-	return append(readings, newReading(escapeAll.Replace(at), onDisk, false)...)
+	return append(readings, newReading(escapeAll.Replace(at), onDisk, slash)...)
 }
 
 // rsyncReadings returns where rsync goes further than git: it matches a pattern with a slash
@@ -293,29 +297,4 @@ func (p patternReader) slips(text string) (slips []reading) {
 		}
 	}
 	return loose
-}
-
-// expandBraces returns the patterns that one with "{a,b}" in it stands for, as a shell would, or some number above maxAlternatives.
-// The matcher knows braces too, but each alternative may be a name, a path from the top or a path on the disk.
-func expandBraces(pattern string) (texts []string) {
-	var open [][]int // for each brace that is open, where it and its commas are
-	for i := 0; i < len(pattern); i++ {
-		switch c, top := pattern[i], len(open)-1; {
-		case c == '\\':
-			i++
-		case c == '{':
-			open = append(open, []int{i})
-		case c == ',' && top >= 0:
-			open[top] = append(open[top], i)
-		case c == '}' && top >= 0 && len(open[top]) == 1:
-			open = open[:top]
-		case c == '}' && top >= 0:
-			marks := append(open[top], i)
-			for k := 1; k < len(marks) && len(texts) <= maxAlternatives; k++ {
-				texts = append(texts, expandBraces(pattern[:marks[0]]+pattern[marks[k-1]+1:marks[k]]+pattern[i+1:])...)
-			}
-			return texts
-		}
-	}
-	return []string{pattern}
 }

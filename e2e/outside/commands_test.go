@@ -98,7 +98,7 @@ func TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(home, "identity.key"), key, 0o600))
 	// A prune is refused until the block has been written again. Its own write then has no gap, and the history that it cuts has.
 	eventually(t, "the album is written again", func() error {
-		return lanternpost(home, []byte("x"), "put", "album", "-", "--genesis", n.Genesis, "--json").decode(new(any))
+		return lanternpost(home, []byte("x"), "put", "album", "-", "--replace", "--genesis", n.Genesis, "--json").decode(new(any))
 	})
 	n.whole("album")
 	if r := lanternpost(home, nil, "prune", "album", "--keep-from", left[0].Revision, "--json"); r.code != done || !strings.Contains(r.stdout, `"gap":true`) {
