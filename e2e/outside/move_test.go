@@ -212,6 +212,8 @@ func TestAMoveThatReachesOnlyMembersWhoMissedAPruneSavesAndPublishesNothing(t *t
 	moved, move := successorOf(t, old)
 	saveText(t, old, "diary", "a secret")
 	peers, owner := old.withRole("peer"), script{t, old, old.Home}
+	var diary struct{ Block string }
+	must(t, owner.exits(done, "where", "diary", "--json").decode(&diary))
 	old.kill(peers[:2]...)
 	var deleted struct{ Revision string }
 	must(t, owner.exits(done, "delete", "diary", "--json").decode(&deleted))
@@ -223,7 +225,7 @@ func TestAMoveThatReachesOnlyMembersWhoMissedAPruneSavesAndPublishesNothing(t *t
 	var saved []string
 	eventually(t, "the move saves what it finds", func() error {
 		r := lanternpost(moved.home, nil, move...)
-		if saved, _ = filepath.Glob(filepath.Join(move[len(move)-1], "*.bytes")); r.code != refused || len(saved) != 1 || !strings.Contains(r.stderr, "--publish-unsure") {
+		if saved, _ = filepath.Glob(filepath.Join(move[len(move)-1], diary.Block+"-*.bytes")); r.code != refused || len(saved) != 1 || !strings.Contains(r.stderr, "--publish-unsure") {
 			return errors.New(r.String())
 		}
 		return nil
