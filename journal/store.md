@@ -96,5 +96,6 @@ We expected that turning off Pebble's own log would save time, and it saved noth
 The store kept every segment open, and looked for every file each five seconds. At 64 MiB a segment, a peer stopped at 1.1 TB with "too many open files".
 It now keeps 128 open, and closes those that have not been used since their last turn. A read of an open segment takes no lock: Go lets a call that is under way outlive its file's `Close`, and one that comes too late opens the file again.
 The segment that was written last is never closed, since a failed write-back might not be reported to a later descriptor.
+We first knew a closed segment by its inode number, as we do an open one. FAT, SMB and many FUSE mounts do not keep those, so a sound file would have seemed replaced. It is now known by its name and length.
 
 Each inspection looks for the last segment, one whose read has just failed, and 64 others in turn. So a deleted folder is noticed as soon as before, and one file of a terabyte at its first read or within 21 minutes (calculated).

@@ -49,17 +49,17 @@ func (d *descriptors) reopen(s *segment) (*os.File, error) {
 		return nil, err
 	}
 	info, err := file.Stat()
-	if err == nil && !os.SameFile(info, s.opened) {
+	if err == nil && !s.is(info) {
 		err = seglog.ErrVanished
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return d.keep(s, file)
+	return d.keep(s, file, info)
 }
 
 // keep gives a segment a descriptor, and returns the one that it then has.
-func (d *descriptors) keep(s *segment, file *os.File) (*os.File, error) {
+func (d *descriptors) keep(s *segment, file *os.File, info fs.FileInfo) (*os.File, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if s.closed {
@@ -76,6 +76,7 @@ func (d *descriptors) keep(s *segment, file *os.File) (*os.File, error) {
 			_ = oldest.file.Swap(nil).Close() // reads that are under way still end well, and all its writes are synced
 		}
 	}
+	s.opened.Store(&info)
 	s.file.Store(file)
 	d.open = append(d.open, s)
 	return file, nil

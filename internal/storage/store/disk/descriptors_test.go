@@ -56,13 +56,17 @@ func TestManySegmentsAreReadThroughFewDescriptors(t *testing.T) {
 	}
 }
 
-func TestASegmentThatIsOpenedAgainMustBeTheSameFile(t *testing.T) {
+func TestAClosedSegmentIsKnownByItsNameAndLength(t *testing.T) {
 	folder := New(t.TempDir())
 	files := manySegments(t, folder)
-	check(t, os.Rename(folder.path("0"), folder.path("1")), files[2].Close())
-	for i, want := range []error{seglog.ErrVanished, seglog.ErrVanished, os.ErrClosed} {
-		if _, err := files[i].ReadAt(make([]byte, 4), 0); !errors.Is(err, want) {
-			t.Errorf("segment %d gives %v, want %v", i, err, want)
+	replace := func(name, content string) error { // which gives it another number, as some file systems do by themselves
+		return errors.Join(os.WriteFile(folder.path("copy"), []byte(content), 0o600), os.Rename(folder.path("copy"), folder.path(name)))
+	}
+	check(t, os.Remove(folder.path("0")), replace("1", "000"), replace("2", "0002 and more"), replace("3", "0003"), files[4].Close())
+	for i, want := range []error{seglog.ErrVanished, seglog.ErrVanished, seglog.ErrVanished, nil, os.ErrClosed} {
+		before := files[i].Holds(0)
+		if _, err := files[i].ReadAt(make([]byte, 4), 0); !errors.Is(err, want) || before != (i >= 3) || files[i].Holds(0) != before {
+			t.Errorf("segment %d gives %v, want %v; before that, it is %v that it is there", i, err, want, before)
 		}
 	}
 	if _, err := os.Stat(folder.path("0")); err == nil {

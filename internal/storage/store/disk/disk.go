@@ -115,8 +115,9 @@ func (f *Folder) Open(name string) (seglog.File, int64, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	s := &segment{path: path, opened: info, size: info.Size(), descriptors: &f.descriptors}
-	_, err = f.descriptors.keep(s, file)
+	s := &segment{path: path, descriptors: &f.descriptors}
+	s.size.Store(info.Size())
+	_, err = f.descriptors.keep(s, file, info)
 	return s, info.Size(), err
 }
 

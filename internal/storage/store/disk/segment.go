@@ -24,12 +24,12 @@ var zeros [maxPadBytes]byte
 // A segment is a file of the log. Its writes come one at a time.
 type segment struct {
 	path     string
-	opened   fs.FileInfo
-	size     int64 // with the padding
+	size     atomic.Int64 // with the padding
 	smallRun int
 
 	descriptors *descriptors
-	file        atomic.Pointer[os.File] // nil while it has no descriptor
+	file        atomic.Pointer[os.File]     // nil while it has no descriptor
+	opened      atomic.Pointer[fs.FileInfo] // of that descriptor
 	used        atomic.Bool
 	closed      bool // guarded by descriptors.mu
 }
@@ -64,18 +64,18 @@ func (s *segment) writePadded(file *os.File, b []byte, offset int64) (int, error
 	if n > smallWriteBytes {
 		s.smallRun = 0
 	}
-	if end := offset + int64(n); end > s.size {
-		s.size = end
+	if end := offset + int64(n); end > s.size.Load() {
+		s.size.Store(end)
 		if err == nil && s.smallRun >= smallRunBytes {
 			padded, _ := file.WriteAt(zeros[:min(end/8, maxPadBytes)], end) // only for speed
-			s.size += int64(padded)
+			s.size.Add(int64(padded))
 		}
 	}
 	return n, err
 }
 
 func (s *segment) Truncate(size int64) error {
-	s.size = size
+	s.size.Store(size)
 	return s.change(func(file *os.File) error { return file.Truncate(size) })
 }
 
@@ -88,5 +88,14 @@ func (s *segment) Holds(size int64) bool {
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
 	}
-	return os.SameFile(now, s.opened) && now.Size() >= size
+	return s.is(now) && now.Size() >= size
+}
+
+// is reports whether the file that has the segment's name is the segment. On FAT, SMB and many FUSE mounts a file keeps its number
+// only while it is open. So a closed one is known by its length, and by its name, which has its marker. Every read checks its bytes.
+func (s *segment) is(named fs.FileInfo) bool {
+	if s.file.Load() == nil {
+		return named.Size() == s.size.Load()
+	}
+	return os.SameFile(named, *s.opened.Load())
 }
