@@ -226,7 +226,7 @@ func TestFlippedBitsAreFoundHealedAndNeverSpread(t *testing.T) {
 	n.read(final.Proof, client.GetOptions{})
 	healed(final.Proof, 5)
 
-	n.expectNoFinding("bad-proof", "loss") // the first is what bad bytes from a neighbour would be
+	n.expectNoFinding("bad-proof", "loss", "unbacked") // the first is what bad bytes from a neighbour would be
 	n.awaitEvicted()
 }
 

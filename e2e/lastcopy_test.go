@@ -78,7 +78,7 @@ func TestRunOfRotationsDeletesNoRevision(t *testing.T) {
 	for _, p := range saved {
 		n.read(p, client.GetOptions{Revision: p.Proposal.Revision})
 	}
-	n.expectNoFinding("loss", "write-off")
+	n.expectNoFinding("loss", "unbacked", "write-off")
 	n.awaitEvicted()
 }
 

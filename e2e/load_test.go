@@ -159,6 +159,6 @@ func (l *load) finish() {
 		l.t.Errorf("the counter is %d after %d raises, and %d more of unknown outcome", count, l.raised, l.unknown)
 	}
 	l.t.Logf("%d writes saved, %d fresh reads, counter at %d", len(l.saved), l.fresh, count)
-	l.expectNoFinding("loss", "fork", "write-off")
+	l.expectNoFinding("loss", "unbacked", "fork", "write-off")
 	l.awaitEvicted()
 }

@@ -127,7 +127,7 @@ func TestFullDisksRefuseCleanlyAndLoseNothing(t *testing.T) {
 	n.awaitCopies(saved...)
 	n.save("atlas", "there is room again")
 	n.awaitEvicted()
-	n.expectNoFinding("loss")
+	n.expectNoFinding("loss", "unbacked")
 }
 
 // An honest writer whose conditional writes have conflicted a few times has no credit left. One stranger,

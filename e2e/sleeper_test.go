@@ -63,6 +63,6 @@ func TestAStandInVotesWithoutTheOldBytesUntilItsSleeperStaysAway(t *testing.T) {
 
 	fallAsleep() // for good
 	n.awaitCopies(old.Proof)
-	n.expectNoFinding("omission", "loss")
+	n.expectNoFinding("omission", "loss", "unbacked")
 	n.awaitEvicted()
 }

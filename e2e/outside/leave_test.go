@@ -67,7 +67,7 @@ func TestAllTheFoundersLeaveAtOnceUnderLoad(t *testing.T) {
 	l.finish(0)
 	n.awaitStatus("nobody is evicted", func(s status) bool { return s.Peers == 8 && s.Evicted == 0 && s.Backlog == 0 })
 	for _, f := range n.findings() {
-		if slices.Contains([]string{"loss", "write-off", "corruption", "unanchored", "fork"}, f.Kind) {
+		if slices.Contains([]string{"loss", "unbacked", "write-off", "corruption", "unanchored", "fork"}, f.Kind) {
 			t.Errorf("leaving in good order led to %+v", f)
 		}
 	}

@@ -140,7 +140,7 @@ func TestAPruneDropsWhatItNamesForGoodAndNothingElse(t *testing.T) {
 	check()
 	l.finish(0)
 	for _, f := range n.findings() {
-		if f.Kind == "loss" {
+		if f.Kind == "loss" || f.Kind == "unbacked" {
 			t.Errorf("a prune was taken for a loss: %+v", f)
 		}
 	}

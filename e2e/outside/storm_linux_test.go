@@ -385,7 +385,7 @@ func (s *storm) settle() {
 			unnamed := f.Peer == "" && (f.Kind == "corruption" && len(s.liars) == 0 || f.Kind == "bad-proof" && len(s.liars) > 0)
 			ofTheBad := unnamed || slices.ContainsFunc(s.bad, func(peer *node) bool { return peer.ID == f.Peer })
 			harmless := f.Kind == "omission" || f.Kind == "incomplete-handover" || f.Kind == "loss" && f.Resolved
-			if !harmless && s.load.faults == withinF && (!ofTheBad || slices.Contains([]string{"loss", "fork", "clash"}, f.Kind)) {
+			if !harmless && s.load.faults == withinF && (!ofTheBad || slices.Contains([]string{"loss", "unbacked", "fork", "clash"}, f.Kind)) {
 				err = errors.Join(err, fmt.Errorf("%+v", f))
 			}
 		}

@@ -55,6 +55,8 @@ func RequestItem[T any](arrived time.Time, work T, from Account, class wire.Clas
 	it := Item[T]{Work: work, Class: int(class), Account: from, Cost: baseCosts[class] + length, Arrived: arrived, Rank: rankOf(arrived, request)}
 	if class == wire.Write && rpc.Is[*wire.Publish](request) {
 		it.Class = commitClass
+	} else if class == wire.Write && rpc.Is[*wire.Certify](request) {
+		it.Class = commitClass // to refuse it would make work for repair
 	} else if from.Known && rpc.Is[*wire.Heartbeat](request) {
 		it.Class, it.Cost = leaseClass, baseCosts[wire.Read]+length
 	} else if !from.Known && isOfHandover(request) {

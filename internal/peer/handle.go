@@ -95,6 +95,8 @@ func (p *Peer) redundant(request wire.Message) bool {
 	case *wire.Publish:
 		top, _ := p.store.Top(r.Proof.Proposal.Block())
 		return !r.Proof.Proposal.Revision.After(top.Newest.Revision)
+	case *wire.Certify:
+		return true // it earns no credit, which its write has done
 	}
 	return p.protocol.Stage.Has(request) || rpc.Is[*wire.Reserve](request) // which leaves no trace in the store
 }

@@ -141,6 +141,8 @@ func (n *Node) fitsDatagram(o *outgoing, length int) bool {
 	switch {
 	case wire.ClassOf(o.request) != wire.Write:
 		return length <= datagram.MaxRequestBytes
+	case rpc.Is[*wire.Certify](o.request) && length <= datagram.MaxRequestBytes: // or it would drive the next write to open streams
+		return true
 	case !isRound(o.request) || length > datagram.MaxLongRequestBytes:
 		return false
 	case n.roundBytes.Add(int64(length)) > maxRoundBytes:
@@ -157,7 +159,7 @@ func (n *Node) fitsDatagram(o *outgoing, length int) bool {
 
 // isRound reports whether request is one of a write's rounds, each of which is safe to repeat.
 func isRound(request wire.Message) bool {
-	return rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request)
+	return rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request) || rpc.Is[*wire.Certify](request)
 }
 
 // wantsBytes reports whether the reply to a request may bring a block's bytes.

@@ -15,8 +15,6 @@ func init() {
 	define[Challenge](75, Repair, 64*small)
 	define[Receipts](76, Repair, 32*small)
 	define[FetchOrders](77, Repair, 4*small)
-	define[AskLateness](78, Repair, 64*small)
-	define[Latenesses](79, Repair, 2*small)
 	define[ListProposals](80, Repair, small)
 	define[AskProposals](81, Repair, 64*small)
 	define[Proposals](82, Repair, 64*small)
@@ -106,10 +104,14 @@ func (m *Blocks) Code(c *codec.Coder) { codec.List(c, &m.Blocks, MaxBlocks) }
 // Offer hands copies to a member that lacks them. The reply is Done, which
 // promises nothing: only a receipt does.
 type Offer struct {
-	Copies []Copy
+	Copies       []Copy
+	Certificates []proof.Certificate // of those that the sender has one for
 }
 
-func (m *Offer) Code(c *codec.Coder) { codec.List(c, &m.Copies, MaxBlocks) }
+func (m *Offer) Code(c *codec.Coder) {
+	codec.List(c, &m.Copies, MaxBlocks)
+	codec.List(c, &m.Certificates, MaxBlocks)
+}
 
 // FetchOrders asks a peer that has said Pruned to show it. The reply is Proofs,
 // with the order to prune for each of the blocks that has one.
@@ -140,35 +142,6 @@ type Receipts struct {
 func (m *Receipts) Code(c *codec.Coder) {
 	m.Standing.Code(c)
 	codec.List(c, &m.Receipts, MaxHoldings)
-}
-
-// A Lateness is a member's word on whether a revision, of which it has only the proof, was ever saved.
-type Lateness uint8
-
-const (
-	MaybeSaved Lateness = iota
-	Late                // no handover brought it the proof, and it has never had the bytes; once the revision is superseded, it will not acknowledge it
-	NeverSaved          // it has heard that from so many members that the revision cannot have been saved
-	latenesses
-)
-
-// AskLateness asks a member about revisions whose bytes nobody serves. The reply is Latenesses.
-type AskLateness struct {
-	Refs []proof.Ref
-}
-
-func (m *AskLateness) Code(c *codec.Coder) { codec.List(c, &m.Refs, MaxHoldings) }
-
-// Latenesses answers for each revision, in order.
-type Latenesses struct {
-	List []Lateness
-}
-
-func (m *Latenesses) Code(c *codec.Coder) {
-	codec.ListFunc(c, &m.List, MaxHoldings, func(l *Lateness) {
-		codec.Uint(c, l)
-		c.Require(*l < latenesses, "unknown lateness")
-	})
 }
 
 // ListProposals asks for the pending proposals of the terms before one, superseded or not. The reply is Proposals.

@@ -185,12 +185,15 @@ type Proofs struct {
 	More   bool
 	// Standing is set only in reply to Log. It is open only if the peer vouches that the page leaves nothing out.
 	Standing Standing
+	// Certificates come only in reply to FetchProofs, for the proofs that the peer has one for.
+	Certificates []proof.Certificate
 }
 
 func (m *Proofs) Code(c *codec.Coder) {
 	codec.List(c, &m.Proofs, MaxProofs)
 	c.Bool(&m.More)
 	m.Standing.Code(c)
+	codec.List(c, &m.Certificates, MaxProofs)
 }
 
 // A Route is a cohort and how to reach it. Only the charter can be verified.

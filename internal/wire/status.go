@@ -26,9 +26,13 @@ func (*ListFindings) Code(*codec.Coder) {}
 // Findings is one peer's word on what has gone wrong.
 type Findings struct {
 	Findings []findings.Finding
+	Missing  bool // it reports some revision as lost or unbacked, and ListMissing names them all
 }
 
-func (m *Findings) Code(c *codec.Coder) { codec.List(c, &m.Findings, findings.Max) }
+func (m *Findings) Code(c *codec.Coder) {
+	codec.List(c, &m.Findings, findings.Max)
+	c.Bool(&m.Missing)
+}
 
 // ListFiled asks a steward for the findings that the ledger keeps. The reply is Filed.
 type ListFiled struct {

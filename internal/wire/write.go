@@ -168,9 +168,12 @@ type Ack struct {
 	// Pruned says that the peer has kept nothing, because a later revision has ordered this one dropped.
 	// Without it, an Ack is the peer's word that it will serve the revision, and stewards hold it to that.
 	Pruned bool
+	// Signature is by the member's voting key, on proof.AckDigest. It is zero unless the term is open.
+	Signature proof.Signature
 }
 
 func (m *Ack) Code(c *codec.Coder) {
 	m.Standing.Code(c)
 	c.Bool(&m.Pruned)
+	m.Signature.Code(c)
 }

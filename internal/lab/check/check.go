@@ -100,6 +100,7 @@ func Run(h *history.History) *Result {
 		c.checkFloors(b)
 		c.checkSurvival(b)
 		c.checkMarks(b)
+		c.checkBacking(b)
 		c.checkCommits(b)
 		c.checkFreshness(b)
 		c.checkConditionals(b)

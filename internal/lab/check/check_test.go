@@ -133,6 +133,14 @@ var plantedBugs = []struct {
 		s.Injections = []history.Injection{{Kind: history.Omission, Peer: "a"}}
 		s.Findings = []history.Finding{{Kind: history.Omission, Peer: "b"}}
 	}},
+	{"a saved revision is called unbacked", Reported, func(s *script) {
+		s.put('a', 1)
+		s.Findings = []history.Finding{{Kind: history.Unbacked, Block: atlas}}
+	}},
+	{"a loss is passed off as unbacked", Reported, func(s *script) {
+		s.Injections = []history.Injection{{Kind: history.Loss, Block: atlas}}
+		s.Findings = []history.Finding{{Kind: history.Unbacked, Block: atlas}}
+	}},
 	{"unanchored in silence", Reported, func(s *script) { s.put('a', 1); s.get('a', 1).Anchored = false }},
 	{"fork", OneProposal, func(s *script) { s.put('a', 1); s.put('b', 1).Start = 0 }},
 	{"stale read marked fresh", Fresh, func(s *script) { s.lie("a", "b"); s.staleFreshRead() }},

@@ -62,6 +62,18 @@ func (c *checker) checkMarks(b *block) {
 	expect(history.Fork, func(x *call) bool { return x.Forked })
 }
 
+// checkBacking checks that no saved revision is called unbacked, which would pass its loss off as a write that came to nothing.
+func (c *checker) checkBacking(b *block) {
+	if !c.findings[subject{kind: history.Unbacked, block: b.id}] {
+		return
+	}
+	if slices.ContainsFunc(b.calls, func(x *call) bool { return x.Op.IsWrite() && x.Outcome == history.Unknown }) {
+		c.undecided(Reported)
+	} else {
+		c.violated(Reported, b.id, "a finding calls a revision unbacked, though every write was saved or had no effect")
+	}
+}
+
 // checkEvictions checks that only peers that lied were evicted. A full, slow,
 // flooded or wiped peer is honest, and so is one that floods others but answers truly.
 func (c *checker) checkEvictions() {

@@ -211,6 +211,7 @@ type FindingKind string
 const (
 	Omission   FindingKind = "omission"
 	Loss       FindingKind = "loss"
+	Unbacked   FindingKind = "unbacked"
 	Unanchored FindingKind = "unanchored"
 	Fork       FindingKind = "fork"
 	BadProof   FindingKind = "bad-proof"

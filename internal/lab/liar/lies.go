@@ -277,7 +277,8 @@ func signEverything(c *call) wire.Message {
 		return &wire.Vote{Signature: c.VotingKey.Sign(proof.VoteDigest(request.Proposal.Hash()))}
 	case *wire.Publish:
 		c.truth()
-		return &wire.Ack{Standing: wire.Standing{Term: request.Proof.Charter.Term, Open: true}}
+		p := &request.Proof.Proposal
+		return &wire.Ack{Standing: wire.Standing{Term: p.Revision.Term, Open: true}, Signature: c.VotingKey.Sign(proof.AckDigest(p.Charter, p.Hash()))}
 	}
 	return nil
 }

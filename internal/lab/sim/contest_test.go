@@ -117,7 +117,10 @@ func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 			{"quorum/round.go", "waiting--\n", "awaited[seat], waiting = nil, waiting-1\n"},
 			{"quorum/write.go", "attempts := 0\n", "attempts, once := 0, &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}\n"},
 			{"quorum/write.go", "bare := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}", "bare := once"},
-			{"quorum/write.go", "acks.Add(seat)", "acks.Add(acks.Len())"},
+			{"quorum/write.go", "whole := attempts > 1", "counted, whole := seats.Set(0), attempts > 1"},
+			{"quorum/write.go", "signed.Add(seat, ack.Signature)", "signed.Add(seat, ack.Signature); counted.Add(counted.Len())"},
+			{"quorum/write.go", "return signed.Signers()", "return counted"},
+			{"quorum/write.go", "Certificate: *signed.Certificate()", ""},
 		}},
 		{"protocol-2", "quorum", "TestARevokedWriterCannotMakeAFalseConditionHold", []edit{
 			{"quorum/conditional.go", "ours := w.isOurs(top)", "ours := top.proposal != nil && top.proposal.Change == w.Change"},

@@ -234,7 +234,7 @@ func (w *world) shortfalls() (left []string) {
 	if s := w.ledger.state.Status(); s.Unready+s.Incomplete > 0 {
 		left = append(left, "a cohort has not finished its handover")
 	}
-	return left
+	return append(left, w.unreported()...)
 }
 
 // awaitRepair runs until nothing is left to repair. Tenures that keep ending can

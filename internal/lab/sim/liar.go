@@ -81,7 +81,9 @@ func (l *liar) lie(from proof.Key, request wire.Message) wire.Message {
 	case *wire.Propose:
 		return &wire.Vote{Signature: l.Member.VotingKey.Sign(proof.VoteDigest(r.Proposal.Hash()))}
 	case *wire.Publish:
-		return &wire.Ack{Standing: l.flatter(from, r.Proof.Proposal.Block())}
+		return l.acknowledge(from, r.Proof.Proposal.Ref())
+	case *wire.AskAcks:
+		return &wire.Acks{List: slices.Repeat([]wire.Acknowledgement{{Backed: l.chance(0.5), Certified: true}}, len(r.Refs))}
 	case *wire.Close:
 		return &wire.Closed{Clean: true, Store: r.Old.Members[max(r.Old.Seat(l.id), 0)].Store}
 	case *wire.AskClosed:
@@ -100,6 +102,17 @@ func (l *liar) lie(from proof.Key, request wire.Message) wire.Message {
 		return pick[wire.Message](l.world, &wire.Failure{Reason: wire.ErrMissing}, &wire.Bytes{Bytes: []byte("forged")})
 	}
 	return l.blank.Handle(from, request)
+}
+
+// acknowledge signs for what the liar has not kept, under whichever charter the sender believes in, or now and then signs junk.
+func (l *liar) acknowledge(sender proof.Key, ref proof.Ref) *wire.Ack {
+	ack := &wire.Ack{Standing: l.flatter(sender, ref.Block)}
+	for _, ch := range l.truth.terms {
+		if ch.Term == ack.Term && ch.Prefix.Contains(ref.Block) && l.chance(0.9) {
+			ack.Signature = l.Member.VotingKey.Sign(proof.AckDigest(ch.Hash(), ref.Hash))
+		}
+	}
+	return ack
 }
 
 // staged claims all of a draft's pieces, or none.

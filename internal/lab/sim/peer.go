@@ -118,7 +118,7 @@ func (p *peer) start() {
 	}
 	p.Agent.Restore(p.routes, p.saved)
 	if p.model == nil {
-		p.job("release").Round = p.release
+		p.job("release").Round, p.job("fetch").Round = p.release, p.fetch
 	} else {
 		scrubSlowly(p.job("scrub"))
 	}
@@ -269,7 +269,9 @@ func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 
 // overhear tells the judge of a reply that no liar has tampered with.
 func (p *peer) overhear(from proof.Key, request, reply wire.Message) {
-	switch reply.(type) {
+	switch reply := reply.(type) {
+	case *wire.Acks:
+		p.judgeSignatures(request.(*wire.AskAcks).Refs, reply)
 	case *wire.Vote:
 		p.judgeSynced("a vote")
 		if p.liar == nil {

@@ -94,6 +94,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a member that has lost a record still vouches for its block", "cohort/serve.go", " && top.Lost.IsZero()", ""},
 		{"a member that has lost a record still hands its term over", "../storage/store/lost.go", "len(lost) > 0", "len(lost) < 0"},
 		{"a conflict is reported over a revision that may not be saved", "quorum/conditional.go", "// Members who voted for it have the bytes,", "if true { return v, nil } //"},
+		{"members make no certificates", "repair/certify.go", "if len(routes) == 0 {", "if true {"},
+		{"a member signs for bytes that it lacks", "repair/certify.go", "if !held[i] {", "if false {"},
 		{"a revoked writer is obeyed", "membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

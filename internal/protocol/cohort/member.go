@@ -37,8 +37,8 @@ type Config struct {
 
 	// Accept verifies and stores a proof, and its bytes if there are any.
 	Accept func(p *proof.Proof, bytes []byte) (store.Entry, error)
-	// MayAcknowledge, if set, reports whether the member is free to acknowledge a revision that it holds.
-	MayAcknowledge func(proof.Ref) bool
+	// Published, if set, is told who has brought the proof of a revision that was news, if the store has its bytes.
+	Published func(sender proof.Key, ref proof.Ref)
 	// Bytes reads a revision's bytes from the store, and sees to it if they are corrupt.
 	Bytes func(proof.Ref) ([]byte, error)
 	// Pull starts to copy the proofs under a prefix from other peers.
@@ -116,12 +116,12 @@ func NewMember(c Config) *Member {
 }
 
 // Handle answers a request that is for a member. It returns nil for any other.
-func (m *Member) Handle(_ proof.Key, request wire.Message) wire.Message {
+func (m *Member) Handle(from proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.Propose:
 		return m.vote(r)
 	case *wire.Publish:
-		return m.acknowledge(r)
+		return m.acknowledge(from, r)
 	case *wire.Query:
 		return reply(m.query(r))
 	case *wire.Fetch:

@@ -309,8 +309,9 @@ func (m *Member) rivalOf(p *proof.Proposal) (rival *proof.Proposal, err error) {
 }
 
 // acknowledge takes in a proof, and confirms once it and its bytes are on disk.
-func (m *Member) acknowledge(r *wire.Publish) wire.Message {
-	block := r.Proof.Proposal.Block()
+func (m *Member) acknowledge(from proof.Key, r *wire.Publish) wire.Message {
+	ref := r.Proof.Proposal.Ref()
+	block := ref.Block
 	standing, seated := m.Standing(block)
 	if !seated {
 		return &wire.NotOpen{Standing: standing}
@@ -318,6 +319,8 @@ func (m *Member) acknowledge(r *wire.Publish) wire.Message {
 	// At the slower members the proof comes right behind the bytes. To say that
 	// those are missing would have the writer upload them again.
 	m.awaitArrivals(block)
+	_, err := m.Store.Entry(ref)
+	news := errors.Is(err, store.ErrNotFound)
 	e, err := m.Accept(&r.Proof, r.Bytes)
 	if err == nil && !standing.Open {
 		m.noteWorking(e.Ref)
@@ -336,17 +339,32 @@ func (m *Member) acknowledge(r *wire.Publish) wire.Message {
 		return reply(nil, err)
 	case !e.Held:
 		return reply(nil, wire.ErrMissing)
-	case m.MayAcknowledge != nil && !m.MayAcknowledge(e.Ref):
-		return reply(nil, fmt.Errorf("%w: the bytes came after this member had said that the revision was not saved", wire.ErrInvalid))
 	default:
-		m.release(e.Ref)
+		if m.release(e.Ref); news && m.Published != nil {
+			m.Published(from, ref)
+		}
 	}
 	if err := m.Store.Sync(); err != nil {
 		return reply(nil, err)
 	}
 	// As with a vote, only a term that is open after the fact can vouch for it.
-	standing, _ = m.Standing(block)
-	return &wire.Ack{Standing: standing, Pruned: pruned}
+	standing, signature := m.Acknowledge(ref)
+	return &wire.Ack{Standing: standing, Pruned: pruned, Signature: signature}
+}
+
+// Acknowledge returns the member's standing for a revision, and signs for it if that is open.
+// The caller has synced the revision's proof and bytes, or an order to prune it.
+func (m *Member) Acknowledge(ref proof.Ref) (standing wire.Standing, signature proof.Signature) {
+	m.mu.RLock()
+	t := m.newest(ref.Block)
+	if t != nil {
+		standing = wire.Standing{Term: t.route.Charter.Term, Open: m.isOpen(t)}
+	}
+	m.mu.RUnlock()
+	if standing.Open {
+		signature = m.VotingKey.Sign(proof.AckDigest(t.hash, ref.Hash))
+	}
+	return standing, signature
 }
 
 // notOpen returns the refusal for a bid that is not under the block's open charter, or nil.

@@ -6,7 +6,6 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -57,17 +56,20 @@ func TestBytesThatComeAfterTheirProofSurviveAPowerCut(t *testing.T) {
 	}
 }
 
-func TestAMemberKeepsButDoesNotAcknowledgeWhatItHasPromisedNotTo(t *testing.T) {
+func TestAMemberSignsAnAcknowledgementOnlyInAnOpenTerm(t *testing.T) {
 	net := prooftest.New(3, 4)
 	c := net.Seat(proof.Prefix{})
 	m := firstMember(net, c, storetest.NewDisk(proof.StoreID{}))
 	open(t, net, c, m)
-	m.MayAcknowledge = func(proof.Ref) bool { return false }
-	p := c.Commit("atlas", 1, []byte("late"))
-	if reply := handle(m, &wire.Publish{Copy: wire.Copy{Proof: *p, Bytes: []byte("late")}}); rpc.Is[*wire.Ack](reply) {
-		t.Error("it acknowledges")
+	p := c.Commit("atlas", 1, []byte("maps"))
+	publish := &wire.Publish{Copy: wire.Copy{Proof: *p, Bytes: []byte("maps")}}
+	if ack := handle(m, publish).(*wire.Ack); ack.Signature != c.Ack(0, p.Proposal.Ref()) {
+		t.Errorf("in an open term it says %+v", ack)
 	}
-	if e, err := m.Store.Entry(p.Proposal.Ref()); !e.Held {
-		t.Errorf("it has not kept the bytes: %v", err)
+	if err := m.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	if ack := handle(m, publish).(*wire.Ack); ack.Open || ack.Signature != (proof.Signature{}) {
+		t.Errorf("in a closed term it says %+v", ack)
 	}
 }

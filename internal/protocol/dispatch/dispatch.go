@@ -111,12 +111,12 @@ func New(c Config) *Peer {
 	p.Repairer = repair.New(repair.Config{
 		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
 		Pacer: c.Pacer, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
-		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving, Predecessors: p.Member.Predecessors,
+		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving, Predecessors: p.Member.Predecessors, Acknowledge: p.Member.Acknowledge,
 		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
-		Learn: p.learn, FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, SaveFindings: c.SaveFindings,
+		Learn: p.learn, FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, EndLosses: p.Agent.EndLosses, SaveFindings: c.SaveFindings,
 	})
-	p.Member.Accept, p.Member.MayAcknowledge, p.Member.Bytes = p.Repairer.Accept, p.Repairer.MayAcknowledge, p.Repairer.Bytes
+	p.Member.Accept, p.Member.Published, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Published, p.Repairer.Bytes
 	p.Agent.Filling = p.Repairer.WakeFetch
 	p.Jobs = p.Repairer.Jobs()
 	return p

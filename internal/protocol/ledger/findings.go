@@ -24,8 +24,11 @@ var errNoRoom = fmt.Errorf("%w: the sender is not seated for these findings, or 
 // errOvertaken is not ErrStale, so that an honest member sends its word again when it has heard of the next epoch.
 var errOvertaken = fmt.Errorf("%w: the finding has changed since the epoch that the sender has heard of", ErrSender)
 
+// filedKinds is how many kinds of finding a snapshot has lists for. Later kinds are not filed.
+const filedKinds = findings.Equivocation + 1
+
 // cases holds the filed findings of each kind, oldest first.
-type cases struct{ alleged, confirmed [findings.Kinds][]*filing }
+type cases struct{ alleged, confirmed [filedKinds][]*filing }
 
 type filing struct {
 	record.Filed
@@ -83,6 +86,8 @@ func (s *State) fileOne(sender proof.Key, f findings.Finding, heard proof.Term) 
 	switch {
 	case c == nil || c.charter.Seat(sender) < 0 || f.Subject() == unnamedLosses.Subject():
 		return nil, errNoRoom
+	case f.Ref.IsZero() && s.Level() >= record.Level5: // it could pass for a spill
+		return nil, errNoRoom
 	case known != nil && known.turnedAt != 0:
 		return s.revisit(c, known, word{member: sender, dissents: f.Resolved != known.Resolved, at: heard})
 	case known == nil && f.Resolved, known != nil && !known.learnsFrom(sender, f):
@@ -137,7 +142,7 @@ func (s *State) second(c *cohort, g *filing, sender proof.Key, f findings.Findin
 	}
 	if enough(g.reporters) {
 		g.Confirmed, g.confirmedAt, g.reporters, g.account = true, s.dateFinding(), nil, account{prefix: c.prefix()}
-		s.cases.confirm(g, s.Date())
+		s.confirm(g)
 	}
 	g.Resolved = enough(g.resolvers) || !g.Confirmed && len(g.resolvers) == len(g.reporters)
 	if g.Confirmed && g.Resolved {
@@ -145,12 +150,13 @@ func (s *State) second(c *cohort, g *filing, sender proof.Key, f findings.Findin
 	}
 }
 
-// unnamedLosses stands for the losses that have had to make way before they ended, and is dated when the last did. The members who filed
-// those count on the ledger to remember them, and nobody can tell it that they have all ended. So only the stewards can acknowledge it.
+// unnamedLosses stands for the losses that have had to make way before they ended, and are in no [spill]. It is dated when the last did.
+// The members who filed those count on the ledger to remember them, and nobody can tell it that they have all ended. So only the stewards can acknowledge it.
 var unnamedLosses = findings.Finding{Kind: findings.Loss}
 
 // confirm moves a filing to the confirmed ones, and makes room for it there.
-func (cs *cases) confirm(g *filing, date proof.Time) {
+func (s *State) confirm(g *filing) {
+	cs, date, spills := &s.cases, s.Date(), s.Level() >= record.Level5
 	cs.alleged[g.Kind] = without(cs.alleged[g.Kind], g)
 	list := &cs.confirmed[g.Kind]
 	for len(*list) >= maxCases {
@@ -158,7 +164,13 @@ func (cs *cases) confirm(g *filing, date proof.Time) {
 		if i := slices.IndexFunc(*list, func(o *filing) bool { return o.Resolved }); i >= 0 && victim.isOpenLoss() {
 			victim = (*list)[i]
 		}
+		if i := slices.IndexFunc(*list, (*filing).canSpill); spills && i >= 0 && !victim.Resolved && !victim.canSpill() {
+			victim = (*list)[i]
+		}
 		if *list = without(*list, victim); victim.Kind != findings.Loss || victim.Resolved {
+			continue
+		} else if spills && victim.canSpill() {
+			s.spill(victim)
 			continue
 		}
 		rest := cs.find(unnamedLosses.Subject())
@@ -170,6 +182,9 @@ func (cs *cases) confirm(g *filing, date proof.Time) {
 	}
 	*list = append(*list, g)
 }
+
+// canSpill reports whether g is a loss that later members will find again. One without a name may be of a proof that nobody has.
+func (g *filing) canSpill() bool { return g.Kind == findings.Loss && g.Label.Name != "" }
 
 func (g *filing) isOpenLoss() bool { return g.Kind == findings.Loss && !g.Resolved && !g.Acknowledged }
 
@@ -250,20 +265,21 @@ func (cs *cases) find(subject findings.Subject) *filing {
 }
 
 func (cs *cases) count() (n int) {
-	for kind := range findings.Kinds {
+	for kind := range filedKinds {
 		n += len(cs.confirmed[kind]) + len(cs.alleged[kind])
 	}
 	return n
 }
 
-// Filed returns up to limit of the findings that the ledger keeps, after the first skip. The confirmed come first.
+// Filed returns up to limit of the findings that the ledger keeps, after the first skip. The confirmed come first, and the spills last.
 func (s *State) Filed(skip, limit int) (page []record.Filed) {
 	all := slices.Concat(slices.Concat(s.cases.confirmed[:]...), slices.Concat(s.cases.alleged[:]...))
-	all = all[min(skip, len(all)):]
-	for _, g := range all[:min(limit, len(all))] {
+	for _, g := range all {
 		page = append(page, g.Filed)
 	}
-	return page
+	page = append(page, s.spills.filed()...)
+	page = page[min(skip, len(page)):]
+	return page[:min(limit, len(page))]
 }
 
 // UnresolvedLosses returns the confirmed losses that have not ended. The acknowledged ones are among
@@ -274,11 +290,12 @@ func (s *State) UnresolvedLosses() (list []record.Filed) {
 			list = append(list, g.Filed)
 		}
 	}
-	return list
+	spills := s.spills.filed()
+	return append(list, spills[:min(len(spills), maxCases)]...)
 }
 
 func (cs *cases) Code(c *codec.Coder) {
-	for kind := range findings.Kinds {
+	for kind := range filedKinds {
 		codePointers(c, &cs.alleged[kind], maxCases)
 		codePointers(c, &cs.confirmed[kind], maxCases)
 	}

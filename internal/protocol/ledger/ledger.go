@@ -69,6 +69,7 @@ type State struct {
 	registry    registry
 	reports     reports
 	cases       cases
+	spills      spills
 
 	silences agenda[proof.Key, uptime]        // when a silent peer becomes absent
 	turns    agenda[proof.Key, proof.Time]    // when a peer may gain or lose a seat for its share
@@ -192,6 +193,8 @@ func (s *State) prepare(checked record.Checked) (change, error) {
 		return s.register(tx.Sender, body)
 	case *record.Cancel:
 		return s.cancel(tx.Sender, body)
+	case *record.LossesEnded:
+		return s.endLosses(tx.Sender, body)
 	case *record.Findings:
 		return s.file(tx.Sender, body)
 	case *record.Fork:

@@ -50,19 +50,23 @@ func (s *State) acknowledge(through proof.Term) (change, error) {
 	}
 	losses, writeOffs := s.cases.confirmed[findings.Loss], s.reports.kept[record.WrittenOff]
 	covered := func(g *filing) bool { return g.confirmedAt <= through && !g.Resolved && !g.Acknowledged }
+	spillCovered := func(sp *spill) bool { return sp.confirmedAt <= through && !sp.acknowledged }
 	accepted := s.reports.accepted
 	for i, r := range writeOffs { // the last of all that there have been
 		if r.Term <= through {
 			accepted = max(accepted, s.reports.counts[record.WrittenOff]-uint64(len(writeOffs)-1-i))
 		}
 	}
-	if accepted == s.reports.accepted && !slices.ContainsFunc(losses, covered) {
+	if accepted == s.reports.accepted && !slices.ContainsFunc(losses, covered) && !slices.ContainsFunc(s.spills, spillCovered) {
 		return nil, fmt.Errorf("%w: no loss up to epoch %d is waiting to be acknowledged", ErrStale, through)
 	}
 	return func() {
 		s.reports.acknowledged, s.reports.accepted = max(s.reports.acknowledged, through), accepted
 		for _, g := range losses {
 			g.Acknowledged = g.Acknowledged || covered(g)
+		}
+		for _, sp := range s.spills {
+			sp.acknowledged = sp.acknowledged || spillCovered(sp)
 		}
 	}, nil
 }

@@ -147,7 +147,7 @@ func (s *State) Status() record.Status {
 	peers[record.Evicted] += len(s.memory.banned)
 	return record.Status{
 		Epoch: s.history.epochs, Time: s.wall(), Peers: peers, Outage: s.outage.phase != normal,
-		Cohorts: len(s.cohorts), Unready: s.unready, Incomplete: len(s.incomplete), Concentrated: s.concentrated, Filed: s.cases.count(),
+		Cohorts: len(s.cohorts), Unready: s.unready, Incomplete: len(s.incomplete), Concentrated: s.concentrated, Filed: s.cases.count() + len(s.spills),
 		Collections: len(s.registry.byOwner), Registry: s.registry.version(), Reports: s.reports.counts,
 		Acknowledged: s.reports.acknowledged, Accepted: s.reports.accepted,
 	}

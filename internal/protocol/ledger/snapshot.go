@@ -136,6 +136,7 @@ func (im *image) Code(c *codec.Coder) {
 // codeLevel5 codes the state that level 5 has added, which is zero when a network is raised to it.
 // What it adds to peers or cohorts is coded here too, by a loop over im.roll or im.seated.
 func (im *image) codeLevel5(c *codec.Coder) {
+	im.spills.Code(c)
 }
 
 // index rebuilds what a snapshot leaves out.

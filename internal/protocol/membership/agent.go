@@ -418,6 +418,12 @@ func (a *Agent) FileFindings(link rpc.Link, list []findings.Finding) (known bool
 	return false, err
 }
 
+// EndLosses tells the ledger that this member lacks nothing in a cohort, but for the losses in a list from FiledLosses.
+func (a *Agent) EndLosses(link rpc.Link, prefix proof.Prefix, named []record.Filed) error {
+	body := &record.LossesEnded{Prefix: prefix, Named: record.NamedLosses(named, prefix), Epoch: proof.Term(a.epoch.Load())}
+	return council.Submit(link, a.verifier, a.sign(body), false)
+}
+
 // FiledLosses returns the confirmed losses that are not resolved, as some steward lists them.
 func (a *Agent) FiledLosses(link rpc.Link) ([]record.Filed, error) {
 	page, err := council.Any[*wire.Filed](link, a.verifier, &wire.ListFiled{OpenLosses: true}, nil)

@@ -844,9 +844,10 @@ func TestAWriteThatHasBegunAnewDoesNotSaveItsOwnCopyAndReportAConflict(t *testin
 		copied.Sign(c.net.Owner)
 		for seat, m := range c.members {
 			m.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(rival)}})
-			m.MayAcknowledge = func(proof.Ref) bool { // the write is publishing the rival
-				c.plant(t, &wire.Propose{Proposal: copied, Bytes: w.Bytes}, seat)
-				return true
+			accept := m.Accept
+			m.Accept = func(p *proof.Proof, bytes []byte) (store.Entry, error) { // the write is publishing the rival
+				defer c.plant(t, &wire.Propose{Proposal: copied, Bytes: w.Bytes}, seat)
+				return accept(p, bytes)
 			}
 		}
 	})

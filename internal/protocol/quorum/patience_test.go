@@ -33,7 +33,7 @@ func lopsided(far time.Duration) (*prooftest.Network, *proof.Proof, *quorum.Clie
 		case *wire.Propose:
 			return &wire.Vote{Signature: cohort.VotingKeys[seat].Sign(proof.VoteDigest(r.Proposal.Hash()))}, delay
 		case *wire.Publish:
-			return &wire.Ack{Standing: wire.Standing{Term: cohort.Charter.Term, Open: true}}, delay
+			return ack(cohort, to, request), delay
 		}
 		return serving(cohort, p, request), delay
 	})
@@ -86,7 +86,7 @@ func TestALargeWriteThatIsOutbidDoesNotWaitForASilentMember(t *testing.T) {
 			}
 			return &wire.Vote{Signature: cohort.VotingKeys[seat].Sign(proof.VoteDigest(r.Proposal.Hash()))}, hop
 		case *wire.Publish:
-			return &wire.Ack{Standing: wire.Standing{Term: cohort.Charter.Term, Open: true}}, hop
+			return ack(cohort, to, request), hop
 		}
 		return serving(cohort, rival, request), hop
 	})

@@ -48,7 +48,7 @@ func (c *committee) answer(to proof.Contact, request wire.Message) (wire.Message
 		}
 		return &wire.Vote{Signature: c.VotingKeys[seat].Sign(proof.VoteDigest(r.Proposal.Hash()))}, hop
 	case *wire.Publish:
-		return &wire.Ack{Standing: standing}, hop
+		return ack(c.Cohort, to, request), hop
 	}
 	return serving(c.Cohort, nil, request), hop
 }

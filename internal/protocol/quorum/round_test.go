@@ -46,10 +46,10 @@ func TestAMembersAcknowledgementCountsOnlyOnce(t *testing.T) {
 					answerFirst = respond
 				case 2:
 					answerFirst(wire.Fail(wire.ErrMissing))
-					respond(&wire.Ack{Standing: c.standing()})
+					respond(ack(c.Cohort, proof.Contact{ID: c.id(seat)}, request))
 					answerDraft(wire.Fail(wire.ErrFull))
 				default:
-					respond(&wire.Ack{Standing: c.standing()})
+					respond(ack(c.Cohort, proof.Contact{ID: c.id(seat)}, request))
 				}
 			default:
 				respond(honest())

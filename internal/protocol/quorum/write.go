@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/acks"
 	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/protocol/upload"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -39,7 +40,8 @@ type Write struct {
 }
 
 // Write commits a change. It returns a proof only once t members of one term
-// have acknowledged it, which is when the write is saved.
+// have signed acknowledgements of it, which is when the write is saved. It has by then
+// sent them that certificate, and leaves their answers on the link.
 //
 // From the moment a proposal has left, any member can bring it to life, so a
 // failure is then ErrUnknown unless the protocol rules that out.
@@ -62,9 +64,6 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	}
 	if err == nil {
 		saved, err = w.persist(func() (proof.Verified, error) { return w.repeatOr(attempt) })
-	}
-	if err == nil && w.heldBack(saved) {
-		saved, err = proof.Verified{}, fmt.Errorf("revision %v was acknowledged only in a later term, and so late that members may have taken it for never saved", saved.Revision())
 	}
 	if link.Err() == nil {
 		w.route.termWait.makeWay()
@@ -89,16 +88,6 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 		return saved, fmt.Errorf("%w: nothing was written: %w", ErrRefused, err)
 	}
 	return saved, fmt.Errorf("%w: the write may or may not take effect: %w", ErrUnknown, err)
-}
-
-// heldBack reports whether a revision was acknowledged too late to count as saved.
-//
-// Members that have had a proof without its bytes for a handover's wait may find that it was never saved, and would then not report its loss.
-// Their promises keep it from being saved in its own term, but do not bind their successors. So a later term counts only before that wait is over.
-func (w *write) heldBack(v proof.Verified) bool {
-	took := w.sinceSent()
-	late := took >= w.genesis.Timing.Handover.Std()*4/5 // as with a lease, that allows for a quarter of drift
-	return v.Revision().Term < w.route.Charter.Term && late
 }
 
 // sinceSent returns how long ago the write's first proposal left.
@@ -360,25 +349,15 @@ func (b *ballot) add(seat int, signature proof.Signature) {
 	if b.verified, err = b.verifier.Verify(b.proof, b.now()); err == nil {
 		return
 	}
-	var good proof.Quorum
-	digest, rest := proof.VoteDigest(b.proof.Proposal.Hash()), votes.Signatures
-	b.voters = 0
-	for i, member := range b.proof.Charter.Members {
-		if votes.Has(i) {
-			if member.VotingKey.Signed(digest, rest[0]) && b.voters.Len() < b.genesis.Threshold-1 {
-				good.Add(i, rest[0])
-				b.voters.Add(i)
-			}
-			rest = rest[1:]
-		}
-	}
-	*votes = good
+	*votes = acks.Genuine(*votes, &b.proof.Charter.Charter, proof.VoteDigest(b.proof.Proposal.Hash()), b.genesis.Threshold-1)
+	b.voters = seats.Set(votes.Signers)
 }
 
 // publish saves a proven revision. If the term closes meanwhile it goes on to
 // the next: the proof is good for ever, and only the acknowledgements are not.
 func (w *write) publish(v proof.Verified, bytes []byte) (proof.Verified, error) {
 	w.proven = true
+	var signed *acks.Collection
 	attempts := 0
 	saved, err := w.persist(func() (proof.Verified, error) {
 		if err := w.awaitOpen(); err != nil {
@@ -389,7 +368,8 @@ func (w *write) publish(v proof.Verified, bytes []byte) (proof.Verified, error) 
 		full := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof(), Bytes: bytes}}
 		// A member that has missed an upload gets a whole copy only once the write has failed without it.
 		attempts++
-		acks, whole := seats.Set(0), attempts > 1 || !w.uploads(&v.Proof().Proposal.Change)
+		signed = acks.New(w.verifier, v.Proof(), &w.route.Charter)
+		whole := attempts > 1 || !w.uploads(&v.Proof().Proposal.Change)
 		return v, w.round(func(seat int) wire.Message {
 			if whole && w.lacks(seat) && !w.isGathering(seat) {
 				return full
@@ -401,14 +381,19 @@ func (w *write) publish(v proof.Verified, bytes []byte) (proof.Verified, error) 
 				w.lacking = slices.DeleteFunc(w.lacking, func(id proof.Key) bool { return id == w.route.Charter.Members[seat].ID })
 			}
 			if ok && w.stands(seat, ack.Standing) {
-				acks.Add(seat)
+				signed.Add(seat, ack.Signature)
 			}
-			return acks
+			return signed.Signers()
 		})
 	})
 	if err != nil {
 		// Not errNotOpen: the caller must not start again with a new revision.
 		return proof.Verified{}, fmt.Errorf("revision %v is proven but not acknowledged: %v", v.Revision(), err)
+	}
+	// Nobody waits for this. Members who do not get it make one among themselves.
+	certify := &wire.Certify{Certificate: *signed.Certificate()}
+	for seat := range w.route.Addrs {
+		w.link.Ask(w.route.Contact(seat), certify, callTimeout)
 	}
 	return saved, nil
 }

@@ -22,7 +22,7 @@ func TestALoserWaitsOutBusyMembersAndDoesNotSaveTheWinnerAgain(t *testing.T) {
 	var link *rpctest.Link
 	var shown time.Time
 	reserves := 0
-	link = rpctest.NewLink(net.Now.Std().Add(time.Second), time.Minute, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+	link = rpctest.NewLink(net.Now.Std().Add(time.Second), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 		switch request.(type) {
 		case *wire.Reserve:
 			if reserves++; reserves <= 8 {
@@ -38,7 +38,7 @@ func TestALoserWaitsOutBusyMembersAndDoesNotSaveTheWinnerAgain(t *testing.T) {
 		case *wire.Propose:
 			t.Error("the loser asked for votes")
 		case *wire.Publish:
-			return &wire.Ack{Standing: wire.Standing{Term: cohort.Charter.Term, Open: true}}, hop
+			return ack(cohort, to, request), hop
 		}
 		return serving(cohort, winner, request), hop
 	})
@@ -69,7 +69,7 @@ func replaced(net *prooftest.Network, since func() bool) (*prooftest.Cohort, rpc
 		case *wire.Propose:
 			return &wire.Vote{Signature: cohort.VotingKeys[seat].Sign(proof.VoteDigest(r.Proposal.Hash()))}, hop
 		case *wire.Publish:
-			return &wire.Ack{Standing: standing}, hop
+			return ack(cohort, to, request), hop
 		}
 		return &wire.Permit{Standing: standing}, hop
 	}
@@ -135,8 +135,10 @@ func TestAWriteHearsTheNewMembersOfARouteThatItDidNotFindItself(t *testing.T) {
 				return &wire.NotOpen{Standing: standing}, hop
 			}
 			return &wire.Vote{Signature: next.VotingKeys[seat].Sign(proof.VoteDigest(r.Proposal.Hash()))}, hop
+		case *wire.Certify:
+			return new(wire.Done), hop
 		}
-		return &wire.Ack{Standing: standing}, hop
+		return ack(next, to, request), hop
 	})
 	_, err := client.Write(link, quorum.Write{Collection: net.Owner.Key(), Name: "atlas", Writer: net.Owner, Change: proof.Change{Content: proof.ContentRoot(nil)}})
 	if took := link.Now().Sub(net.Now.Std()); err != nil || took > time.Second {
@@ -223,7 +225,7 @@ func TestAProvenWriteThatWaitsForATermHasTheMembersThatAreBehindHurry(t *testing
 				_, _ = client.Learn(routeTo(next))
 				return &wire.NotOpen{Standing: wire.Standing{Term: next.Charter.Term}}, hop
 			}
-			return &wire.Ack{Standing: standing}, hop
+			return &wire.Ack{Standing: standing, Signature: next.Ack(seat, r.Proof.Proposal.Ref())}, hop
 		case *wire.Locate:
 			return &wire.Located{Route: routeTo(next)}, hop
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // belated reports whether a proof is news, has no bytes with it or here, and has been superseded.
-// A writer can hold such a proof back until its voters have dropped the bytes, and it would then pass for a loss.
+// A writer can hold such a proof back until its voters have dropped the bytes, and it would then be reported as unbacked.
 // If it was saved, the other members have it, and reconciling brings it, unless the cohort has lost its term.
 func (r *Repairer) belated(p *proof.Proof, bytes []byte) bool {
 	if len(bytes) > 0 || p.Proposal.Size == 0 {

@@ -23,8 +23,6 @@ const (
 	// however many copies there are elsewhere. A busy peer always wants a little
 	// in some seat, and a new sweep counts as urgent until it has looked.
 	fairTurn = 3
-	// In one sweep of askLatenessEvery, the members are asked again about losses that have been reported.
-	askLatenessEvery = 8
 	// tryClaimsEvery is how often a full member fetches the revisions that few claim, only to see that they are served.
 	tryClaimsEvery = 24 * time.Hour
 )
@@ -52,8 +50,6 @@ type sweep struct {
 	running bool
 	ended   time.Time
 	pause   time.Duration
-
-	finished int // sweeps of this seat so far
 
 	triesClaims bool      // this sweep does, should the store be full
 	triedClaims time.Time // when the last such sweep ended
@@ -180,7 +176,7 @@ func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) error 
 	}
 	switch {
 	case err == nil:
-		r.timeMisses(link, s, d, page)
+		r.timeMisses(s, d, page)
 	case errors.Is(err, store.ErrFull):
 		r.searchWhileFull(link, s, d, page)
 	default:
@@ -209,7 +205,7 @@ func (r *Repairer) searchWhileFull(link rpc.Link, s *sweep, first *download, pag
 		}
 		d, err := get(link, s.route, page)
 		if r.noteServed(d.dropped); err == nil {
-			r.timeMisses(link, s, d, page)
+			r.timeMisses(s, d, page)
 		} else {
 			untried = append(untried, page...)
 		}
@@ -220,32 +216,13 @@ func (r *Repairer) searchWhileFull(link rpc.Link, s *sweep, first *download, pag
 }
 
 // timeMisses notes what a download that has run to its end did not get, and reports what has been missed for long enough.
-func (r *Repairer) timeMisses(link rpc.Link, s *sweep, d *download, page []store.Entry) {
+func (r *Repairer) timeMisses(s *sweep, d *download, page []store.Entry) {
 	d.surveyTheBusy(s.route, page)
 	r.noteWorked()
-	var overdue []proof.Ref
 	for i, e := range page {
-		if r.wants(e.Ref) && !slices.Contains(d.dropped, e.Ref) && r.noteMissed(s, e.Ref, d.excuse(i)) && r.lateness(e.Ref) != wire.NeverSaved {
-			overdue = append(overdue, e.Ref)
-		}
-	}
-	r.reportLosses(link, s, overdue)
-}
-
-// reportLosses reports revisions as lost, unless the members show that they were never saved. They stay wanted all the same.
-// The members are asked before a first report, and again now and then, since some may have been away.
-func (r *Repairer) reportLosses(link rpc.Link, s *sweep, refs []proof.Ref) {
-	loss := func(ref proof.Ref) findings.Finding {
-		return findings.Finding{Kind: findings.Loss, Ref: ref, Detail: "proven, but no member or former holder serves its bytes"}
-	}
-	unnamed := func(ref proof.Ref) bool { return !r.cfg.Findings.Names(loss(ref)) }
-	if len(refs) > 0 && s.finished%askLatenessEvery == 0 || slices.ContainsFunc(refs, unnamed) {
-		r.askLateness(link, s.route, refs)
-	}
-	for _, ref := range refs {
-		if !r.isFound(ref) {
-			r.report(loss(ref))
-			s.overflows = s.overflows || unnamed(ref)
+		if r.wants(e.Ref) && !slices.Contains(d.dropped, e.Ref) && r.noteMissed(s, e.Ref, d.excuse(i)) && !r.isFound(e.Ref) {
+			lost := r.reportMissing(e.Ref)
+			s.overflows = s.overflows || lost && !r.cfg.Findings.Names(findings.Finding{Kind: findings.Loss, Ref: e.Ref})
 		}
 	}
 }
@@ -259,7 +236,7 @@ func (r *Repairer) endPass(s *sweep) {
 	if s.triesClaims {
 		s.triedClaims = s.ended
 	}
-	s.stuck, s.missed, s.finished = s.missed, 0, s.finished+1
+	s.stuck, s.missed = s.missed, 0
 	s.overflowed, s.overflows = s.overflows, false
 	r.forgetMisses(s.route.Charter.Prefix)
 	if s.stuck == 0 {

@@ -134,6 +134,7 @@ func (r *Repairer) offerBatch(link rpc.Link, t *taker) bool {
 	var sent []proof.Ref
 	for _, e := range t.left[:n] {
 		if c, err := r.copyOf(e); err == nil {
+			m.Certificates = r.withCertificate(m.Certificates, e.Ref)
 			m.Copies, sent, bytes = append(m.Copies, c), append(sent, e.Ref), bytes+proofBytes+len(c.Bytes)
 		} else {
 			t.unread = append(t.unread, e.Ref)

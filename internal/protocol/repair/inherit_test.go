@@ -154,7 +154,7 @@ func TestInheritingChangesNothingThatWritersGoBy(t *testing.T) {
 
 func TestAMemberInheritsFromAHolderThatWasAwayAndThenRests(t *testing.T) {
 	w, old := newWorld(t)
-	withheld := w.commit("atlas", 1, 100)
+	withheld := w.commit("atlas", 1, 100).unsaved()
 	vote(withheld, old[:3]...)
 	peers := w.rotate(slices.Clone(old[:6])...)
 	heir := peers[6]
@@ -191,12 +191,9 @@ func TestSupersededProposalsExpireOnlyAfterASeatAndItsGrace(t *testing.T) {
 
 // Two liars and three honest members vote, and one of the three dies, which is one fault more than f. The other two leave later.
 func TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed(t *testing.T) {
-	if knownbug.Open(t, "repair-60") {
-		return
-	}
 	w, peers := newWorld(t)
 	takeOver(w, peers...)
-	withheld, later := w.commit("atlas", 1, 100), w.commit("atlas", 2, 100, peers...)
+	withheld, later := w.commit("atlas", 1, 100).unsaved(), w.commit("atlas", 2, 100, peers...)
 	vote(withheld, peers[2:5]...)
 	for range 3 {
 		peers[2].dead = true
@@ -211,8 +208,8 @@ func TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed(t *te
 		must(0, p.pull(peers[:2]))
 	}
 	takeOver(w, peers...)
-	if n := openLosses(w, peers[2:]); n > w.Genesis.Faults() {
-		t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", n)
+	if n := openLosses(w, peers[2:]); n > 0 || unbacked(peers[2:]) != 5 {
+		t.Errorf("%d members report a loss, and %d an unbacked proof", n, unbacked(peers[2:]))
 	}
 }
 
@@ -242,7 +239,7 @@ func writeAmong(w *world, members []*peer, save bool) (r revision, voted []*stor
 			}
 			must(p.Accept(&m.Proof, m.Bytes))
 			must(0, p.store.Sync())
-			return &wire.Ack{Standing: standing}
+			return p.ack(m)
 		}
 		if reply := p.Handle(proof.Key{}, request); reply != nil {
 			return reply
@@ -271,7 +268,7 @@ func showInAHandover(w *world, peers []*peer, r revision) int {
 
 // The history above is played twice. In one the writer holds the proof back. In the other it is told that the revision is saved, and the
 // disks of the three honest voters then go back to when they had voted, which undoes whatever else a write might leave there.
-// From then on every message is the same in both. So no rule can spare the first its report without hiding the loss in the second.
+// From then on every message is the same in both. So no rule can tell them apart, and both must be reported as unbacked.
 func TestAHeldBackProofCannotBeToldFromALossOnceAllItsVotersHaveFailed(t *testing.T) {
 	play := func(save bool) (heard []byte, reports int) {
 		w, peers := newWorld(t)
@@ -297,8 +294,8 @@ func TestAHeldBackProofCannotBeToldFromALossOnceAllItsVotersHaveFailed(t *testin
 			takeOver(w, peers...)
 			inherit(w, peers[2:]...)
 		}
-		reports = showInAHandover(w, peers, r)
-		return heard, reports
+		showInAHandover(w, peers, r)
+		return heard, unbacked(peers[2:])
 	}
 	heldBack, _ := play(false)
 	saved, reports := play(true)
@@ -306,20 +303,17 @@ func TestAHeldBackProofCannotBeToldFromALossOnceAllItsVotersHaveFailed(t *testin
 		t.Errorf("the histories differ, with %d and %d bytes of messages", len(heldBack), len(saved))
 	}
 	if reports != 5 {
-		t.Errorf("%d honest members report the loss of what was saved", reports)
+		t.Errorf("%d honest members report the missing bytes of what was saved", reports)
 	}
 }
 
 // Two liars and three honest members vote, and nobody else fails. The three are replaced, and keep the bytes for their whole grace period.
 func TestAProofOfWhatWasNeverSavedIsNoLossThoughNobodyCouldInheritIt(t *testing.T) {
-	if knownbug.Open(t, "repair-60") {
-		return
-	}
 	for _, name := range []string{"the members stay full", "a second term begins first"} {
 		t.Run(name, func(t *testing.T) {
 			w, peers := newWorld(t)
 			takeOver(w, peers...)
-			withheld, later := w.commit("atlas", 1, 100), w.commit("atlas", 2, 100, peers...)
+			withheld, later := w.commit("atlas", 1, 100).unsaved(), w.commit("atlas", 2, 100, peers...)
 			voters, full := slices.Clone(peers[2:5]), name == "the members stay full"
 			vote(withheld, voters...)
 			replace := func() {
@@ -343,8 +337,8 @@ func TestAProofOfWhatWasNeverSavedIsNoLossThoughNobodyCouldInheritIt(t *testing.
 				p.disk.SetCapacity(1 << 40)
 				p.store.Full() // which measures the room
 			}
-			if n := showInAHandover(w, peers, withheld); n > w.Genesis.Faults() {
-				t.Errorf("%d members report a loss, which makes the whole network's verdict damaged", n)
+			if n := showInAHandover(w, peers, withheld); n > 0 || peers[6].holds(withheld) == 0 && unbacked(peers[2:]) != 5 {
+				t.Errorf("%d members report a loss, and %d an unbacked proof", n, unbacked(peers[2:]))
 			}
 		})
 	}
@@ -572,7 +566,7 @@ func TestASlowLiarCannotHoldUpInheritingOfRivals(t *testing.T) {
 func TestAQuickSecondTermDoesNotKeepMembersFromInheriting(t *testing.T) {
 	for _, graceIsOver := range []bool{false, true} {
 		w, peers := newWorld(t)
-		withheld, later := w.commit("atlas", 1, 100), w.commit("atlas", 2, 100, peers...)
+		withheld, later := w.commit("atlas", 1, 100).unsaved(), w.commit("atlas", 2, 100, peers...)
 		vote(withheld, peers[2:5]...)
 		peers = w.rotate(slices.Concat(peers[:2], peers[3:])...)
 		peers[6].give(later)

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -55,7 +54,7 @@ func TestALossIsFiledHoweverManyCameBefore(t *testing.T) {
 // No peer lies or fails. A writer gathers votes, overwrites the block, and shows the first proof eleven minutes later, without bytes.
 func TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved(t *testing.T) {
 	w, peers := newWorld(t)
-	withheld := w.commit("atlas", 1, 100)
+	withheld := w.commit("atlas", 1, 100).unsaved()
 	for _, p := range peers {
 		must(0, p.store.AddPending(&withheld.proof.Proposal, withheld.bytes))
 	}
@@ -191,7 +190,7 @@ func TestTheEvidenceOfAForkIsSentUntilTheLedgerHasIt(t *testing.T) {
 
 // withholdProof returns a revision that every member has voted for, and that a later one has long superseded.
 func withholdProof(w *world, peers []*peer) revision {
-	withheld := w.commit("atlas", 1, 100)
+	withheld := w.commit("atlas", 1, 100).unsaved()
 	for _, p := range peers {
 		must(0, p.store.AddPending(&withheld.proof.Proposal, withheld.bytes))
 	}
@@ -235,7 +234,7 @@ func takeOver(w *world, peers ...*peer) {
 
 // openLosses lets the members look for the bytes that they lack, and returns how many then report a loss.
 func openLosses(w *world, members []*peer) (n int) {
-	w.run(20*w.Genesis.Timing.Reconcile.Std(), reconcile, fetchBytes)
+	w.run(20*w.Genesis.Timing.Reconcile.Std(), reconcile, fetchBytes, certify)
 	for _, p := range members {
 		n += len(p.book.Open(findings.Loss))
 	}
@@ -249,14 +248,9 @@ func TestAMemberAndAWriterCannotHaveALossReportedOfWhatWasNeverSaved(t *testing.
 	takeOver(w, peers...)
 	withheld := withholdProofOfDropped(w, peers)
 	peers[0].give(withoutBytes(withheld)...)
-	peers[0].lie = func(request wire.Message) wire.Message {
-		if m, ok := request.(*wire.AskLateness); ok {
-			return &wire.Latenesses{List: make([]wire.Lateness, len(m.Refs))}
-		}
-		return nil
-	}
+	peers[0].lie = claimsSaving
 	for rotations := range 4 {
-		if n := openLosses(w, peers); n > 0 || !peers[6].hasProof(withheld.ref()) {
+		if n := openLosses(w, peers); n > 0 || !peers[6].hasProof(withheld.ref()) || unbacked(peers) != len(peers) {
 			t.Fatalf("after %d rotations %d members report a loss, and that the last has the proof is %v", rotations, n, peers[6].hasProof(withheld.ref()))
 		}
 		peers = w.rotate(slices.Clone(peers[3:])...)
@@ -283,7 +277,7 @@ func TestAWriterAloneCannotHaveALossReportedByWayOfAnUnwittingMember(t *testing.
 	})
 	t.Run("the voters have left, and no handover has carried the proposal", func(t *testing.T) {
 		w, _ := newWorld(t)
-		withheld, peers := w.commit("atlas", 1, 100), w.rotate()
+		withheld, peers := w.commit("atlas", 1, 100).unsaved(), w.rotate()
 		takeOver(w, peers...)
 		must(peers[0].Accept(withheld.proof, nil))
 		if n := openLosses(w, peers); n > 0 {
@@ -293,23 +287,18 @@ func TestAWriterAloneCannotHaveALossReportedByWayOfAnUnwittingMember(t *testing.
 }
 
 // Two honest members get the proof late, and two liars say that it was never saved. The other three acknowledged it, and have lost the bytes.
-func TestARealLossIsReportedThoughAllWhoCanSayThatItWasLateDo(t *testing.T) {
+func TestARealLossIsReportedThoughLiarsDenyThatItWasSaved(t *testing.T) {
 	w, peers := newWorld(t)
 	takeOver(w, peers...)
 	saved := w.commit("atlas", 1, 100)
 	w.commit("atlas", 2, 100, peers...)
-	for _, p := range peers[2:] {
+	for _, p := range peers[2:5] {
 		p.give(withoutBytes(saved)...)
 	}
 	for _, p := range peers[5:] {
-		p.lie = func(request wire.Message) wire.Message {
-			if m, ok := request.(*wire.AskLateness); ok {
-				return &wire.Latenesses{List: slices.Repeat([]wire.Lateness{wire.NeverSaved}, len(m.Refs))}
-			}
-			return nil
-		}
+		p.lie = deniesSaving
 	}
-	if n := openLosses(w, peers[:5]); n != 5 || peers[0].lateness(saved.ref()) != wire.Late {
+	if n := openLosses(w, peers[:5]); n != 5 {
 		t.Errorf("%d honest members report the loss", n)
 	}
 }
@@ -399,59 +388,15 @@ func TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss(t *testing.T) {
 		must(0, p.store.DropBytes(withheld.ref()))
 	}
 	for _, p := range peers[5:] {
-		p.lie = func(request wire.Message) wire.Message {
-			if m, ok := request.(*wire.AskLateness); ok {
-				return &wire.Latenesses{List: slices.Repeat([]wire.Lateness{wire.NeverSaved}, len(m.Refs))}
-			}
-			return nil
-		}
+		p.lie = deniesSaving
 	}
 	if n := openLosses(w, peers[:5]); n <= w.Genesis.Faults() {
 		t.Errorf("%d honest members report the loss of what four of them acknowledged", n)
 	}
 }
 
-func saysNeverSaved(request wire.Message) wire.Message {
-	if m, ok := request.(*wire.AskLateness); ok {
-		return &wire.Latenesses{List: slices.Repeat([]wire.Lateness{wire.NeverSaved}, len(m.Refs))}
-	}
-	return nil
-}
-
-// The promise outlasts a power cut and the bytes. It is not made while the writer may still be sending them, nor for a block's newest revision.
-func TestAMemberThatHasSaidThatARevisionWasLateDoesNotAcknowledgeIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		askedAfter       time.Duration
-		newest           bool
-		says             wire.Lateness
-		thenAcknowledges bool
-	}{
-		"superseded":    {askedAfter: time.Minute, says: wire.Late},
-		"asked at once": {says: wire.MaybeSaved, thenAcknowledges: true},
-		"newest":        {askedAfter: time.Minute, newest: true, says: wire.Late, thenAcknowledges: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, _ := newWorld(t)
-			late, p := w.commit("atlas", 1, 100), w.rotate()[0]
-			if takeOver(w, p); !c.newest {
-				w.commit("atlas", 1, 100, p)
-			}
-			must(p.accept(late.proof, nil, false))
-			must(0, p.store.Sync())
-			w.now = w.now.Add(c.askedAfter)
-			if said := p.Handle(proof.Key{1}, &wire.AskLateness{Refs: []proof.Ref{late.ref()}}).(*wire.Latenesses).List[0]; said != c.says {
-				t.Errorf("it says %v", said)
-			}
-			p.restart()
-			if e := must(p.Accept(late.proof, late.bytes)); !e.Held || p.MayAcknowledge(late.ref()) != c.thenAcknowledges {
-				t.Errorf("it has %+v, and that it may acknowledge is %v", e, !c.thenAcknowledges)
-			}
-		})
-	}
-}
-
-// saveInALaterTerm has a revision found never saved, and then acknowledged by three newcomers and two liars, while the two
-// honest members who found that are away. The newcomers' copies rot. It returns the honest members, with the newcomers first.
+// saveInALaterTerm has a revision reported as unbacked, and then acknowledged by three newcomers and two liars, while the two
+// honest members who reported that are away. The newcomers' copies rot. It returns the honest members, with the newcomers first.
 func saveInALaterTerm(w *world, old []*peer) (honest, liars []*peer) {
 	takeOver(w, old...)
 	withheld := withholdProofOfDropped(w, old)
@@ -460,15 +405,13 @@ func saveInALaterTerm(w *world, old []*peer) (honest, liars []*peer) {
 	peers := w.rotate(slices.Clone(old[:4])...)
 	for _, p := range peers[4:] {
 		must(0, p.pull(old[:5]))
-		if must(p.Accept(withheld.proof, withheld.bytes)); !p.MayAcknowledge(withheld.ref()) {
-			w.Fatal("a newcomer does not acknowledge it")
-		}
+		must(p.Accept(withheld.proof, withheld.bytes))
 		must(0, p.store.Sync())
 		p.disk.Corrupt(withheld.bytes)
 		p.step(scrub)
 	}
 	takeOver(w, peers...)
-	peers[0].lie, peers[1].lie = saysNeverSaved, saysNeverSaved
+	peers[0].lie, peers[1].lie = deniesSaving, deniesSaving
 	return slices.Concat(peers[4:], peers[2:4]), peers[:2]
 }
 
@@ -511,18 +454,18 @@ func writeAndSleep(w *world, meanwhile func(revision)) error {
 		case *wire.Publish:
 			if !slept {
 				slept = true
-				meanwhile(revision{&m.Proof, bytes})
+				meanwhile(revision{proof: &m.Proof, bytes: bytes})
 				l.end = w.now.Add(time.Minute)
 				return stall
 			} else if !seated {
 				return &wire.NotOpen{Standing: standing}
 			} else if e := must(p.Accept(&m.Proof, m.Bytes)); !e.Held {
 				return wire.Fail(wire.ErrMissing)
-			} else if p.lie == nil && !p.MayAcknowledge(e.Ref) {
-				return wire.Fail(wire.ErrInvalid)
 			}
 			must(0, p.store.Sync())
-			return &wire.Ack{Standing: standing}
+			return p.ack(m)
+		case *wire.Certify:
+			return p.Handle(proof.Key{}, m)
 		}
 		return wire.Fail(wire.ErrInvalid)
 	}
@@ -539,21 +482,22 @@ func writeAndSleep(w *world, meanwhile func(revision)) error {
 func findNeverSaved(w *world, members []*peer, r revision) {
 	w.commit("atlas", r.ref().Revision.Seq+1, 100, members...)
 	members[0].give(withoutBytes(r)...)
-	if openLosses(w, members); members[6].lateness(r.ref()) != wire.NeverSaved {
-		w.Fatal("the members have not found that it was never saved")
+	if openLosses(w, members); unbacked(members) != len(members) {
+		w.Fatal("the members do not all report it as unbacked")
 	}
 }
 
-func TestAWriterWhomTheMembersHavePromisedNotToAcknowledgeIsToldThatItsOutcomeIsUnknown(t *testing.T) {
+func TestAWriterThatComesBackSavesWhatWasReportedAsUnbacked(t *testing.T) {
 	w, peers := newWorld(t)
 	takeOver(w, peers...)
-	var woke time.Time
+	var held revision
 	err := writeAndSleep(w, func(r revision) {
+		held = r
 		findNeverSaved(w, peers, r)
-		woke = w.now
 	})
-	if took := w.now.Sub(woke); !errors.Is(err, quorum.ErrUnknown) || took > time.Second {
-		t.Errorf("after %v: %v", took, err)
+	peers = peers[1:] // the first has missed the proof's publication
+	if w.wantHeld(peers, held); err != nil || unbacked(peers) > 0 || certified(held, peers) != len(peers) {
+		t.Errorf("the writer is told %v, %d members still report it, and %d have its certificate", err, unbacked(peers), certified(held, peers))
 	}
 }
 
@@ -575,8 +519,8 @@ func TestAWriteThatIsOvertakenAsItsTermEndsIsSavedByTheNewcomers(t *testing.T) {
 	}
 }
 
-// While a writer sleeps, the members find that its revision was never saved. Three newcomers and two liars then acknowledge it, while the two
-// honest members who found that are away. The newcomers' copies rot, and one of them is replaced before it has reported the loss.
+// While a writer sleeps, the members report its revision as unbacked. Three newcomers and two liars then acknowledge it, while the two
+// honest members who reported that are away. The newcomers' copies rot, and one of them is replaced before it has reported the loss.
 func TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce(t *testing.T) {
 	for name, superseded := range map[string]bool{"superseded": true, "newest": false} {
 		t.Run(name, func(t *testing.T) {
@@ -598,7 +542,7 @@ func TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce(t *testing.
 					must(0, p.pull(old[:5]))
 				}
 				takeOver(w, peers...)
-				peers[0].lie, peers[1].lie, peers[2].dead, peers[3].dead = saysNeverSaved, saysNeverSaved, true, true
+				peers[0].lie, peers[1].lie, peers[2].dead, peers[3].dead = deniesSaving, deniesSaving, true, true
 			})
 			w.wantHeld(peers[4:], held)
 			for i, p := range peers {
@@ -615,34 +559,10 @@ func TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce(t *testing.
 			if n < 2 {
 				t.Fatalf("%d report it, though two who acknowledged it are still seated", n)
 			}
-			if n <= w.Genesis.Faults() && !errors.Is(err, quorum.ErrUnknown) {
+			if n <= w.Genesis.Faults() || err != nil {
 				t.Errorf("%d honest members report the loss, and the writer was told %v", n, err)
 			}
 		})
-	}
-}
-
-// The member has promised, and the reads of its index then begin to fail, at each place in turn.
-func TestAFailedReadDoesNotFreeAMemberFromItsPromise(t *testing.T) {
-	w, peers := newWorld(t)
-	takeOver(w, peers...)
-	r, p := w.commit("atlas", 1, 100), peers[6]
-	findNeverSaved(w, peers, r)
-	p.give(r)
-	for failAt := 1; failAt < 8; failAt++ {
-		must(0, p.store.Close())
-		p.start()
-		reads := 0
-		p.disk.FailIndexReads(func() error {
-			if reads++; reads >= failAt {
-				return syscall.EIO
-			}
-			return nil
-		})
-		may := p.MayAcknowledge(r.ref())
-		if p.disk.FailIndexReads(nil); may || reads == 0 {
-			t.Fatalf("when reads fail from number %d of %d on, that it may acknowledge is %v", failAt, reads, may)
-		}
 	}
 }
 
@@ -682,6 +602,7 @@ func TestANewProofIsNotOverdueBecauseManyOldOnesAre(t *testing.T) {
 	r, p := w.commit("atlas", 1, 100), peers[0]
 	loseMany(w, p, 2100)
 	must(p.Accept(r.proof, nil))
+	must(0, p.store.SetCertificate(r.cert))
 	p.arrivals.Clear()
 	if sweepFor(w, w.Genesis.Timing.Handover.Std()/2, time.Second, p); reportsLoss(p, r) {
 		t.Error("it is overdue at once")

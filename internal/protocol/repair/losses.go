@@ -2,12 +2,9 @@ package repair
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/storage/store"
-	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -17,22 +14,21 @@ import (
 // askLossesEvery is the number of periods of reconciling between two looks at the ledger's losses.
 const askLossesEvery = 3
 
-// isFound reports whether a revision is not lost: this peer has its bytes, or its owner's order to prune it, or knows that it was never saved.
+// isFound reports whether a revision is not lost: this peer has its bytes, or its owner's order to prune it.
 func (r *Repairer) isFound(ref proof.Ref) bool {
 	e, _ := r.cfg.Store.Entry(ref)
 	pruned, _ := r.cfg.Store.Pruned(ref)
-	return e.Held || pruned || r.lateness(ref) == wire.NeverSaved
+	return e.Held || pruned
 }
 
 // endLosses closes this peer's reports of losses that it no longer has reason to make.
 func (r *Repairer) endLosses() {
-	for _, f := range r.cfg.Findings.Open(findings.Loss) {
-		_, err := r.cfg.Store.Entry(f.Ref)
-		switch _, seated := r.cfg.Seats.Standing(f.Ref.Block); {
+	for _, f := range append(r.cfg.Findings.Open(findings.Loss), r.cfg.Findings.Open(findings.Unbacked)...) {
+		switch {
 		case f.Ref.IsZero():
 		case r.isFound(f.Ref):
-			r.cfg.Findings.Resolve(f)
-		case !seated && errors.Is(err, store.ErrNotFound):
+			r.endMissing(f.Ref)
+		case r.isReleased(f.Ref):
 			r.cfg.Findings.Withdraw(f) // it has released the proof to t members, who report the loss for as long as it lasts
 		}
 	}
@@ -51,7 +47,7 @@ func (r *Repairer) reportHoles() {
 			continue
 		}
 		if since[ref] = cmp.Or(r.fetcher.holes[ref], now); now.Sub(since[ref]) >= r.genesis.Timing.Handover.Std() {
-			r.report(findings.Finding{Kind: findings.Loss, Ref: ref, Detail: "its proof on disk is damaged, and no member or former holder has given another"})
+			r.reportLoss(findings.Finding{Kind: findings.Loss, Ref: ref, Detail: "its proof on disk is damaged, and no member or former holder has given another"})
 		}
 	}
 	r.fetcher.holes = since
@@ -61,13 +57,16 @@ func (r *Repairer) reportHoles() {
 // them may have left since, or have had no room to remember them. The list needs no trust, since the store decides.
 func (r *Repairer) Resolve(link rpc.Link) (time.Duration, error) {
 	wait := r.jitter(askLossesEvery * r.genesis.Timing.Reconcile.Std())
+	if err := r.tidyNotes(); err != nil {
+		r.cfg.Log.Debug("the notes of missing revisions are not tidied yet", "err", err)
+	}
 	if len(r.cfg.Seats.Routes()) == 0 {
 		return wait, nil
 	}
 	losses, err := r.cfg.FiledLosses(link)
 	var ended []findings.Finding
 	for _, f := range losses {
-		if _, seated := r.cfg.Seats.Standing(f.Ref.Block); seated && r.isFound(f.Ref) {
+		if _, seated := r.cfg.Seats.Standing(f.Ref.Block); seated && !f.Ref.IsZero() && r.isFound(f.Ref) {
 			ended = append(ended, findings.Finding{Kind: findings.Loss, Ref: f.Ref, Resolved: true})
 		}
 	}
@@ -76,8 +75,37 @@ func (r *Repairer) Resolve(link rpc.Link) (time.Duration, error) {
 			break
 		}
 	}
-	if err != nil {
+	if err = cmp.Or(err, r.endSpills(link, losses)); err != nil {
 		r.cfg.Log.Debug("the ledger's losses are not gone through yet", "err", err)
 	}
 	return wait, nil
+}
+
+// endSpills speaks for each open seat in which the ledger counts losses that it has no room to name, if none of those is left.
+func (r *Repairer) endSpills(link rpc.Link, losses []record.Filed) (err error) {
+	for _, route := range r.cfg.Seats.Routes() {
+		prefix := route.Charter.Prefix
+		spilled := slices.ContainsFunc(losses, func(f record.Filed) bool {
+			under, ok := f.Subject().Under()
+			return ok && under.Overlaps(prefix)
+		})
+		if standing, _ := r.cfg.Seats.Standing(prefix.First()); spilled && standing.Open && r.lacksOnly(prefix, losses) {
+			err = cmp.Or(r.cfg.EndLosses(link, prefix, losses), err)
+		}
+	}
+	return err
+}
+
+// lacksOnly reports whether the store has the proof and the bytes of every revision that it knows under a prefix, but for some losses.
+func (r *Repairer) lacksOnly(prefix proof.Prefix, losses []record.Filed) bool {
+	lacking, holesErr := r.cfg.Store.Holes(prefix)
+	wanted, err := r.cfg.Store.Wanted(before(prefix), len(losses)+1)
+	for _, e := range wanted {
+		if prefix.Contains(e.Block) {
+			lacking = append(lacking, e.Ref)
+		}
+	}
+	return err == nil && holesErr == nil && !slices.ContainsFunc(lacking, func(ref proof.Ref) bool {
+		return !slices.ContainsFunc(losses, func(f record.Filed) bool { return f.Ref == ref })
+	})
 }

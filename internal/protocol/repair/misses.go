@@ -9,7 +9,6 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/storage/store"
-	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -99,19 +98,21 @@ func (r *Repairer) noteUntried(page []store.Entry) {
 func (r *Repairer) noteServed(refs []proof.Ref) {
 	for _, ref := range refs {
 		delete(r.fetcher.misses, ref)
-		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Loss, Ref: ref})
+		r.endMissing(ref)
 	}
 }
 
-// isMissed reports whether a revision is being timed, or is reported as lost.
+// isMissed reports whether a revision is being timed, or is reported as missing.
 func (r *Repairer) isMissed(ref proof.Ref) bool {
 	_, timed := r.fetcher.misses[ref]
-	return timed || r.cfg.Findings.IsOpen(findings.Finding{Kind: findings.Loss, Ref: ref})
+	return timed || r.hasWaited(ref)
 }
 
-// hasWaited reports whether a revision has been found lost, or never saved, and so needs no more timing.
+// hasWaited reports whether a revision is reported as lost or unbacked, and so needs no more timing.
 func (r *Repairer) hasWaited(ref proof.Ref) bool {
-	return r.cfg.Findings.IsOpen(findings.Finding{Kind: findings.Loss, Ref: ref}) || r.lateness(ref) == wire.NeverSaved
+	_, noted := r.missingNote(ref)
+	return noted || r.cfg.Findings.IsOpen(findings.Finding{Kind: findings.Loss, Ref: ref}) ||
+		r.cfg.Findings.IsOpen(findings.Finding{Kind: findings.Unbacked, Ref: ref})
 }
 
 // forgetMisses frees the places of the revisions under a prefix that need no more timing, or that no sweep looks for.

@@ -437,6 +437,7 @@ func (p *Pull) takeProofs(e *request, a rpc.Answer) error {
 		if err := p.takeProof(s, item.Ref, &m.Proofs[i]); err != nil {
 			return err
 		}
+		p.r.takeCertificateOf(item.Ref, m.Certificates, p.handover)
 		s.delivered++
 		// Such a proof can be sent again and again, so nobody waits for a source that sends one.
 		if useless, err := p.lacks(item); err != nil {

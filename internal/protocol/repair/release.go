@@ -270,7 +270,7 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 					return err
 				}
 			}
-			return cmp.Or(r.dropLateRecord(ref), r.cfg.Store.SetNote(unreadNote(ref), nil), r.cfg.Store.Remove(ref))
+			return cmp.Or(r.cfg.Store.SetNote(lateNote(ref), nil), r.cfg.Store.SetNote(unreadNote(ref), nil), r.cfg.Store.Remove(ref))
 		})
 		if err != nil && !gone(err) {
 			return fmt.Errorf("release %v: %w", ref, err)

@@ -14,6 +14,7 @@
 //	Witness    do that for an auditor whose neighbour knows its address
 //	Scrub      check our own disk
 //	Stamp      have new proofs dated before their charters expire
+//	Certify    get certificates for the revisions that lack one, to show that they were saved
 //	Bridge     keep proofs anchored when their stewards have retired
 //	File       have the ledger keep the findings that must outlive this peer
 //	Review     find again in the store what the book of findings has lost
@@ -70,6 +71,8 @@ type Config struct {
 
 	// The rest is optional.
 
+	// Acknowledge returns the peer's standing for a revision, and if that is open, its signature as in a wire.Ack.
+	Acknowledge func(proof.Ref) (wire.Standing, proof.Signature)
 	// Learn tells Seats of a route that Locate has found.
 	Learn func(*wire.Route) error
 	// Predecessors returns the verified routes of the terms that a seat has taken over from.
@@ -92,6 +95,8 @@ type Config struct {
 	File func(rpc.Link, []findings.Finding) (known bool, err error)
 	// FiledLosses returns the confirmed losses that are not resolved, as some steward lists them.
 	FiledLosses func(rpc.Link) ([]record.Filed, error)
+	// EndLosses tells the ledger that this member lacks nothing in a cohort, but for the losses in a list from FiledLosses.
+	EndLosses func(rpc.Link, proof.Prefix, []record.Filed) error
 	// SaveFindings makes the book durable.
 	SaveFindings func() error
 
@@ -106,6 +111,9 @@ type Config struct {
 }
 
 func (c *Config) fillDefaults() {
+	if c.Acknowledge == nil {
+		c.Acknowledge = func(proof.Ref) (closed wire.Standing, none proof.Signature) { return closed, none }
+	}
 	if c.Learn == nil {
 		c.Learn = func(*wire.Route) error { return nil }
 	}
@@ -138,6 +146,9 @@ func (c *Config) fillDefaults() {
 	}
 	if c.FiledLosses == nil {
 		c.FiledLosses = func(rpc.Link) ([]record.Filed, error) { return nil, nil }
+	}
+	if c.EndLosses == nil {
+		c.EndLosses = func(rpc.Link, proof.Prefix, []record.Filed) error { return nil }
 	}
 	if c.SaveFindings == nil {
 		c.SaveFindings = func() error { return nil }
@@ -174,6 +185,7 @@ type Repairer struct {
 	scrubber     scrubber
 	filer        filer
 	reviewer     reviewer
+	certifier    certifier
 	inheritances map[proof.Prefix]*inheritance
 	closedSeats  map[proof.Prefix]proof.Term
 	stampedTo    proof.Ref
@@ -188,6 +200,7 @@ type Repairer struct {
 	health     *flow.Peers                               // who has let a download down lately
 	missed     *recent.Map[proof.Ref, struct{}]          // the wanted revisions that nobody has served lately
 	arrivals   *recent.Map[proof.Ref, time.Time]         // when the latest proofs came
+	handIns    *recent.Map[handIn, *proof.Certificate]   // nil where the proof has come, and awaits its certificate
 	ahead      *recent.Map[hint, struct{}]               // that reconcile has yet to look at
 	seated     *recent.Map[proof.Prefix, *wire.Route]    // the seats that the peer has had since release last looked
 	takingOver *recent.Map[proof.Prefix, time.Time]      // when a relaxed handover last got on there
@@ -197,7 +210,6 @@ type Repairer struct {
 	fetchAlarm, reconcileAlarm, releaseAlarm, bridgeAlarm, inheritAlarm alarm
 
 	randMu sync.Mutex
-	lateMu sync.RWMutex // orders acknowledgements and changes to a lateRecord
 }
 
 // New returns a Repairer that does nothing until it is called on.
@@ -212,6 +224,7 @@ func New(c Config) *Repairer {
 		health:     flow.NewPeers(maxMet),
 		missed:     recent.New[proof.Ref, struct{}](maxArrivals),
 		arrivals:   recent.New[proof.Ref, time.Time](maxArrivals),
+		handIns:    recent.New[handIn, *proof.Certificate](maxHandIns),
 		ahead:      recent.New[hint, struct{}](wire.MaxSeats),
 		seated:     recent.New[proof.Prefix, *wire.Route](2 * wire.MaxSeats),
 		takingOver: recent.New[proof.Prefix, time.Time](wire.MaxSeats),
@@ -266,24 +279,19 @@ func (r *Repairer) accept(p *proof.Proof, bytes []byte, handover bool) (store.Ad
 	if handover {
 		add = r.cfg.Store.CarryProof
 	}
-	late := !handover && r.isLate(p, bytes)
 	added, err := add(v, bytes)
 	if err != nil {
 		return added, fmt.Errorf("accept %v: %w", v.Ref(), err)
 	}
 	r.noteAdded(v, added)
-	if late && added.New && !added.Held {
-		r.noteLateness(v.Ref(), wire.Late)
-	} else if added.Held && !added.New {
-		err = r.forgetLateness(v.Ref())
-	}
-	return added, err
+	return added, nil
 }
 
 // noteAdded makes the reports that a newly stored proof calls for.
 func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 	if added.New {
 		r.arrivals.Put(v.Ref(), r.cfg.Now())
+		r.wantCertificate(wish{Ref: v.Ref()})
 		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Corruption, Ref: v.Ref()})
 	}
 	switch {
@@ -310,8 +318,8 @@ func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 func (r *Repairer) noteRestored(ref proof.Ref) {
 	r.progress.repaired(r.cfg.Now())
 	r.missed.Delete(ref)
-	_ = r.forgetLateness(ref) // accept tries again before any acknowledgement
-	r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Loss, Ref: ref})
+	r.endMissing(ref)
+	r.wantCertificate(wish{Ref: ref})
 	r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Corruption, Ref: ref})
 }
 
@@ -395,13 +403,18 @@ func forged(err error) bool {
 	return errors.Is(err, proof.ErrContent) || errors.Is(err, proof.ErrInvalid) && !errors.Is(err, proof.ErrUnknownCouncil)
 }
 
-func (r *Repairer) report(f findings.Finding) {
-	if f.Kind.Lasting() {
+// labelled returns f with its block's name, if its kind takes one and the store can tell.
+func (r *Repairer) labelled(f findings.Finding) findings.Finding {
+	if f.Kind.Labelled() {
 		if p, err := r.cfg.Store.Proof(f.Ref); err == nil {
 			f.Label = findings.Label{Collection: p.Proposal.Collection, Name: p.Proposal.Name}
 		}
 	}
-	if r.cfg.Findings.Report(r.cfg.Date(), f) {
+	return f
+}
+
+func (r *Repairer) report(f findings.Finding) {
+	if r.cfg.Findings.Report(r.cfg.Date(), r.labelled(f)) {
 		r.filer.bell.Raise()
 		r.cfg.Log.Warn("finding", "kind", f.Kind, "peer", f.Subject().Blamed().Short(), "revision", f.Ref, "detail", f.Detail)
 	}

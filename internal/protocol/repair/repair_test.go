@@ -23,7 +23,7 @@ func TestACopyIsAcceptedByItsProofAlone(t *testing.T) {
 	forged := *saved.proof
 	forged.Votes.Signatures = slices.Clone(forged.Votes.Signatures)
 	forged.Votes.Signatures[4][0] ^= 1
-	for name, bad := range map[string]revision{"a forged vote": {&forged, saved.bytes}, "other bytes": {saved.proof, make([]byte, 100)}} {
+	for name, bad := range map[string]revision{"a forged vote": {proof: &forged, bytes: saved.bytes}, "other bytes": {proof: saved.proof, bytes: make([]byte, 100)}} {
 		if _, err := p.Accept(bad.proof, bad.bytes); !errors.Is(err, wire.ErrInvalid) || p.store.Usage().Revisions != 0 {
 			t.Errorf("a copy with %s: %v", name, err)
 		}
@@ -136,7 +136,7 @@ func TestFlippedBitsAreFoundHealedAndNeverSpread(t *testing.T) {
 	peers[0].disk.Corrupt(revisions[8].proof.Votes.Signatures[0][:])
 	// Wrong from the start, so that the store's own checksum holds.
 	wrong := w.commit("wrong", 1, 64, peers[1:]...)
-	peers[0].give(revision{wrong.proof, make([]byte, 64)})
+	peers[0].give(revision{proof: wrong.proof, bytes: make([]byte, 64)})
 
 	w.run(20*time.Second, scrub)
 	if list := found(findings.Corruption, peers...); len(list) != 3 {

@@ -36,6 +36,7 @@ func (r *Repairer) Wake() {
 	r.reconcileAlarm.ring()
 	r.releaseAlarm.ring()
 	r.inheritAlarm.ring()
+	r.certifier.wake()
 	if len(r.cfg.Verifier.Successions()) > 0 { // a change of stewards gives every seat a new term
 		r.bridgeAlarm.ring()
 	}
@@ -69,6 +70,7 @@ func (r *Repairer) Jobs() []Job {
 		{"review", r.Review, nil},
 		{"follow", r.Follow, nil},
 		{"inherit", r.Inherit, &r.inheritAlarm.bell},
+		{"certify", r.Certify, &r.certifier.bell},
 	}
 }
 

@@ -26,7 +26,9 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 	case *wire.AskParts:
 		return reply(r.parts(m.Prefix))
 	case *wire.ListFindings:
-		return &wire.Findings{Findings: r.cfg.Findings.List()}
+		return r.serveFindings()
+	case *wire.ListMissing:
+		return reply(r.serveMissing(m))
 	case *wire.Compare:
 		return reply(r.serveCompare(from, m))
 	case *wire.FetchProofs:
@@ -37,8 +39,10 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.serveOrders(m))
 	case *wire.Survey:
 		return reply(r.serveSurvey(m))
-	case *wire.AskLateness:
-		return r.serveLateness(m)
+	case *wire.Certify:
+		return reply(r.serveCertify(from, &m.Certificate))
+	case *wire.AskAcks:
+		return reply(r.acknowledgements(m.Refs, r.Neighbour(from)))
 	case *wire.ListProposals:
 		refs, next, err := r.cfg.Store.ScanPending(m.Prefix, m.After, m.Before, wire.MaxHoldings)
 		return reply(&wire.Proposals{Refs: refs, Next: next}, err)
@@ -94,7 +98,7 @@ func (r *Repairer) serveUrgent(m *wire.Urgent) (answer wire.Message, err error) 
 }
 
 func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Proofs, error) {
-	proofs := make([]proof.Proof, len(m.Refs))
+	page := &wire.Proofs{Proofs: make([]proof.Proof, len(m.Refs))}
 	for i, ref := range m.Refs {
 		p, err := r.cfg.Store.Proof(ref)
 		if gone(err) {
@@ -102,9 +106,9 @@ func (r *Repairer) serveProofs(m *wire.FetchProofs) (*wire.Proofs, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		proofs[i] = *p
+		page.Proofs[i], page.Certificates = *p, r.withCertificate(page.Certificates, ref)
 	}
-	return &wire.Proofs{Proofs: proofs}, nil
+	return page, nil
 }
 
 func (r *Repairer) serveOrders(m *wire.FetchOrders) (*wire.Proofs, error) {
@@ -235,6 +239,9 @@ func (r *Repairer) takeOffer(from proof.Key, m *wire.Offer) error {
 		if err != nil && !errors.Is(err, store.ErrPruned) {
 			r.Blame(from, c.Proof.Proposal.Ref(), err)
 			return err
+		}
+		if err == nil {
+			r.takeCertificateOf(added.Ref, m.Certificates, false)
 		}
 	}
 	return nil

@@ -48,7 +48,7 @@ type peer struct {
 	disk  *storetest.Disk
 	store *store.Store
 	book  *findings.Book
-	due   [6]time.Time // for each job
+	due   [certify + 1]time.Time // for each job
 
 	dead, closed bool
 	knows        *wire.Route                             // if it has not heard of the newest
@@ -92,13 +92,14 @@ func (w *world) rotate(members ...*peer) []*peer {
 func (p *peer) start() {
 	var seed [32]byte
 	p.random.Read(seed[:])
-	p.store, p.book, p.due = p.disk.Open(), cmp.Or(p.book, new(findings.Book)), [6]time.Time{}
+	p.store, p.book, p.due = p.disk.Open(), cmp.Or(p.book, new(findings.Book)), [certify + 1]time.Time{}
 	p.Repairer = New(Config{
 		Self: p.id, Store: p.store, Verifier: p.Verifier(), Seats: p, Findings: p.book,
 		Now: func() time.Time { return p.now }, Rand: rand.NewChaCha8(seed),
 		Locate:       func(rpc.Link, proof.BlockID) (*wire.Route, error) { return cmp.Or(p.knows, p.route), nil },
 		Listed:       func(proof.BlockID) []proof.Contact { return p.route.Contacts() },
 		Stamp:        p.stampBatch,
+		Acknowledge:  p.acknowledge,
 		Predecessors: func(*wire.Route) []*wire.Route { return p.past },
 		Accuse:       func(id proof.Key, _ *proof.Proof) { p.accused = append(p.accused, id) },
 		ReportFork:   func(_, _ *proof.Proof) { p.forks++ },
@@ -128,6 +129,14 @@ func (p *peer) Routes() []*wire.Route {
 
 func (p *peer) Standing(proof.BlockID) (wire.Standing, bool) {
 	return wire.Standing{Term: cmp.Or(p.knows, p.route).Charter.Term, Open: !p.closed}, len(p.Routes()) > 0
+}
+
+func (p *peer) acknowledge(ref proof.Ref) (standing wire.Standing, signature proof.Signature) {
+	seat := p.route.Charter.Seat(p.id)
+	if standing, _ = p.Standing(ref.Block); seat < 0 || p.knows != nil || p.closed {
+		return wire.Standing{Term: standing.Term}, signature
+	}
+	return standing, p.cohort.Ack(seat, ref)
 }
 
 func (p *peer) contact() proof.Contact { return proof.Contact{ID: p.id} }
@@ -239,6 +248,7 @@ const (
 	audit
 	scrub
 	stamp
+	certify = 13
 )
 
 // run runs the given jobs, or all of them, at every live peer for a while.
@@ -292,11 +302,15 @@ func (p *peer) pull(waitFor []*peer, others ...*peer) (err error) {
 	return err
 }
 
-// A revision is a proof and its bytes.
+// A revision is a proof and its bytes, and a certificate if it is to pass for saved.
 type revision struct {
 	proof *proof.Proof
 	bytes []byte
+	cert  *proof.Certificate
 }
+
+// unsaved returns r as a writer has it who has got the votes and has told nobody.
+func (r revision) unsaved() revision { return revision{proof: r.proof, bytes: r.bytes} }
 
 func (r revision) ref() proof.Ref { return r.proof.Proposal.Ref() }
 
@@ -306,6 +320,7 @@ func (w *world) commit(name string, seq uint64, size int, holders ...*peer) revi
 	r := revision{bytes: make([]byte, size)}
 	w.random.Read(r.bytes)
 	r.proof = w.cohort.Commit(name, seq, r.bytes)
+	r.cert = w.cohort.Certify(r.proof)
 	for _, p := range holders {
 		p.give(r)
 	}
@@ -328,14 +343,16 @@ func (w *world) fill(label string, n, size int, holders ...*peer) (all []revisio
 func (p *peer) give(revisions ...revision) {
 	for _, r := range revisions {
 		v := must(p.peers[0].cfg.Verifier.Verify(r.proof, proof.At(p.now)))
-		must(p.store.AddProof(v, r.bytes))
+		if must(p.store.AddProof(v, r.bytes)); r.cert != nil {
+			must(0, p.store.SetCertificate(r.cert))
+		}
 	}
 	must(0, p.store.Sync())
 }
 
 func withoutBytes(revisions ...revision) (proofs []revision) {
 	for _, r := range revisions {
-		proofs = append(proofs, revision{proof: r.proof})
+		proofs = append(proofs, revision{proof: r.proof, cert: r.cert})
 	}
 	return proofs
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -76,16 +77,17 @@ func (c *census) inOrder() []*respondent {
 
 // put asks a peer, at each of its addresses until it answers. Open counts the question meanwhile, if it is to a member.
 func (c *census) put(r *respondent, request wire.Message, open *int, take func(rpc.Answer)) {
-	limit, weight := shortLimit, count(r.seated)
-	if rpc.Is[*wire.ListFindings](request) {
-		limit = longLimit
-	}
+	c.putWithin(r, request, shortLimit, open, take)
+}
+
+func (c *census) putWithin(r *respondent, request wire.Message, limit time.Duration, open *int, take func(rpc.Answer)) {
+	weight := count(r.seated)
 	*open += weight
 	c.ask(r.Contact, request, limit, func(a rpc.Answer) {
 		*open, c.ended = *open-weight, c.ended+1
 		if others := c.elsewhere[r.ID]; len(others) > 0 && errors.Is(a.Err, rpc.ErrUnreachable) {
 			r.Contact, c.elsewhere[r.ID] = others[0], others[1:]
-			c.put(r, request, open, take)
+			c.putWithin(r, request, limit, open, take)
 			return
 		}
 		delete(c.elsewhere, r.ID)
@@ -107,10 +109,10 @@ func (c *census) askStatus(r *respondent, heard func(*wire.Status) *wire.Status)
 }
 
 func (c *census) askFindings(r *respondent) {
-	c.put(r, new(wire.ListFindings), &c.books, func(a rpc.Answer) {
+	c.putWithin(r, new(wire.ListFindings), longLimit, &c.books, func(a rpc.Answer) {
 		if reply, err := rpc.As[*wire.Findings](a); err == nil {
 			r.reported = true
-			c.findings.addPeer(r.ID, reply.Findings)
+			c.takeFindings(r, reply)
 		}
 	})
 }

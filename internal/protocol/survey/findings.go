@@ -62,6 +62,8 @@ type Finding struct {
 	closed  int // and how many such say that it has
 	backers int // the reporters who give the chosen wording
 
+	spilled bool // it stands for a cohort's losses that the ledger has no room to name
+
 	since []proof.Time // when each of the open reports of a loss was first made, unless the ledger has it as confirmed
 
 	// These are kept until a wording is chosen.
@@ -123,6 +125,7 @@ func (s Surveyor) conclude(c *census, l *ledger) *Findings {
 		m.dropLesserClashes()
 		m.addLedger(l.reports, l.acknowledged())
 	}
+	m.dropLesserUnbacked()
 	if pair := s.Verifier.Equivocation(); pair != nil {
 		into := m.entry(subject{Kind: findings.Equivocation})
 		into.Count, into.Ledger, into.Resolved = into.Count+1, true, false // the stewards' own signatures say so
@@ -138,60 +141,56 @@ func (c Coverage) check() error {
 	return nil
 }
 
-// lost counts the revisions that more members of their cohort than can be lying still report as lost, or have had the ledger keep as lost.
-func (f *Findings) lost(g *proof.Genesis) (n int) {
-	for _, found := range f.List {
-		if found.Kind == findings.Loss.String() && !found.Acknowledged && (found.open > g.Faults() || found.Ledger && !found.Resolved) {
-			n++
-		}
-	}
-	return n
-}
-
 type subject = findings.Subject
 
 type merger struct {
 	merged map[subject]*Finding
 	sizes  [findings.Kinds]int
+	paged  [findings.Kinds]int    // of those, how many no book has brought
 	cases  [findings.Kinds][2]int // of other peers, and of members
 	seats  seating
 	faults int
 	now    time.Time
 }
 
-func (m *merger) addPeer(peer proof.Key, book []findings.Finding) {
+// addPeer takes a peer's book, and returns the subjects in it.
+func (m *merger) addPeer(peer proof.Key, book []findings.Finding) (seen map[subject]bool) {
 	var taken [findings.Kinds]int
-	seen := make(map[subject]bool)
+	seen = make(map[subject]bool)
 	for _, f := range book {
-		s := f.Subject()
-		if m.merged[s] == nil && m.sizes[f.Kind] >= maxPerKind {
-			s, f.Ref, f.Label, f.Detail = subject{Kind: f.Kind}, proof.Ref{}, findings.Label{}, "more of this kind than can be listed"
+		if m.merged[f.Subject()] == nil && m.sizes[f.Kind]-m.paged[f.Kind] >= maxPerKind {
+			f.Peer, f.Ref, f.Label, f.Detail = proof.Key{}, proof.Ref{}, findings.Label{}, "more of this kind than can be listed"
 		}
-		taken[f.Kind]++
-		if taken[f.Kind] > findings.MaxPerKind+1 {
-			continue
+		if taken[f.Kind]++; taken[f.Kind] <= findings.MaxPerKind+1 {
+			m.add(peer, f, seen)
 		}
-		into := m.entry(s)
-		if !seen[s] {
-			seen[s] = true
-			into.Reporters++
-			if into.words == nil {
-				into.words, into.cohorts = make(map[claim]wording), make(map[proof.Prefix]bool)
-			}
-			cohort, seated := m.seats.cohortOf(peer, f.Ref.Block)
-			if seated {
-				into.cohorts[cohort] = true
-			}
-			into.open, into.closed = into.open+count(seated && !f.Resolved), into.closed+count(seated && f.Resolved)
-			if seated && !f.Resolved && f.Kind == findings.Loss {
-				into.since = append(into.since, f.First)
-			}
-			m.hear(into, f.Kind, wording{claim{f.Ref, f.Detail}, min(f.Last, proof.At(m.now)).Std(), count(seated), 1})
-		}
-		into.label(f.Label)
-		into.Count += min(f.Count, maxCount)
-		into.Resolved = into.Resolved && f.Resolved
 	}
+	return seen
+}
+
+// add takes one finding of a peer, which counts as a reporter only once for each subject.
+func (m *merger) add(peer proof.Key, f findings.Finding, seen map[subject]bool) {
+	s := f.Subject()
+	into := m.entry(s)
+	if !seen[s] {
+		seen[s] = true
+		into.Reporters++
+		if into.words == nil {
+			into.words, into.cohorts = make(map[claim]wording), make(map[proof.Prefix]bool)
+		}
+		cohort, seated := m.seats.cohortOf(peer, f.Ref.Block)
+		if seated {
+			into.cohorts[cohort] = true
+		}
+		into.open, into.closed = into.open+count(seated && !f.Resolved), into.closed+count(seated && f.Resolved)
+		if seated && !f.Resolved && f.Kind == findings.Loss {
+			into.since = append(into.since, f.First)
+		}
+		m.hear(into, f.Kind, wording{claim{f.Ref, f.Detail}, min(f.Last, proof.At(m.now)).Std(), count(seated), 1})
+	}
+	into.label(f.Label)
+	into.Count += min(f.Count, maxCount)
+	into.Resolved = into.Resolved && f.Resolved
 }
 
 // maxWordings bounds those of one finding from peers without a seat. Members' are bounded only by maxCases.
@@ -283,6 +282,9 @@ var filedDetails = [findings.Kinds]string{
 }
 
 func filedDetail(f record.Filed) string {
+	if under, ok := f.Subject().Under(); ok {
+		return fmt.Sprintf("the cohort of %v has lost up to %d more revisions than the ledger has room to name; its members name those that are still lost", under, f.Count)
+	}
 	if f.Kind == findings.Loss && f.Ref.IsZero() {
 		return "more revisions were lost than the ledger could name; check your folders and blocks with \"lanternpost where\""
 	}
@@ -301,6 +303,7 @@ func (m *merger) addFiled(filed []record.Filed) {
 		into.label(f.Label)
 		if f.Confirmed { // a slow member may allege a loss again after it has made way
 			into.since = nil
+			_, into.spilled = f.Subject().Under()
 		}
 		if into.Count = max(into.Count, 1); into.Reporters == 0 {
 			into.Reporters, into.Resolved = 1, f.Resolved
@@ -317,18 +320,24 @@ func (m *merger) addFiled(filed []record.Filed) {
 	}
 }
 
-// acceptUnnamed takes the losses that have made way in the ledger to be acknowledged, if the one that stands for them is.
+// acceptUnnamed takes the losses that have made way in the ledger to be acknowledged, if those that stand for them are.
 // A loss that more members than can be lying have first seen since then is a new one, which they have yet to file.
 func (m *merger) acceptUnnamed(filed []record.Filed) {
-	i := slices.IndexFunc(filed, func(f record.Filed) bool { return f.Subject() == subject{Kind: findings.Loss} })
-	if i < 0 || !filed[i].Confirmed || !filed[i].Acknowledged {
-		return
-	}
-	for _, f := range m.merged {
-		if len(f.since) > m.faults {
-			slices.Sort(f.since)
-			f.Acknowledged = f.since[len(f.since)-1-m.faults] <= filed[i].Last
+	var accepted []record.Filed
+	for _, f := range filed {
+		if f.Kind == findings.Loss && f.Ref.IsZero() && f.Confirmed && f.Acknowledged {
+			accepted = append(accepted, f)
 		}
+	}
+	for s, f := range m.merged {
+		if len(f.since) <= m.faults {
+			continue
+		}
+		slices.Sort(f.since)
+		f.Acknowledged = slices.ContainsFunc(accepted, func(rest record.Filed) bool {
+			under, spilled := rest.Subject().Under()
+			return (!spilled || under.Contains(s.Ref.Block)) && f.since[len(f.since)-1-m.faults] <= rest.Last
+		})
 	}
 }
 
@@ -444,10 +453,11 @@ func (f *Finding) describe(ref proof.Ref, detail string, at time.Time) {
 func (m *merger) list() []Finding {
 	subjects := slices.Collect(maps.Keys(m.merged))
 	rank := func(s subject) int {
-		if m.merged[s].Resolved {
-			return int(s.Kind) + int(evictionKind) + 1
+		gravity := 2 * int(s.Kind) // the kinds are in that order, but for the last to be added
+		if s.Kind == findings.Unbacked {
+			gravity = 2*int(findings.IncompleteHandover) + 1
 		}
-		return int(s.Kind)
+		return gravity + count(m.merged[s].Resolved)*(2*int(evictionKind)+1)
 	}
 	slices.SortFunc(subjects, func(a, b subject) int {
 		f, g := m.merged[a], m.merged[b]

@@ -18,6 +18,9 @@ type lossReport struct {
 func newLossReport(book []findings.Finding) lossReport {
 	r, listed := lossReport{named: make(map[proof.Ref]bool)}, 0
 	for _, f := range book {
+		if f.Kind == findings.Unbacked {
+			r.named[f.Ref] = true
+		}
 		if listed += count(f.Kind == findings.Loss); f.Kind == findings.Loss && !f.Resolved && listed <= findings.MaxPerKind+1 {
 			r.named[f.Ref] = true
 		}

@@ -34,6 +34,11 @@ type Status struct {
 	Revisions uint64 `json:"revisions"`
 	// Lost counts the proven revisions whose bytes have been served by nobody for a long time.
 	Lost int `json:"revisions_lost"`
+	// Spilled counts the cohorts that have had more losses than the ledger has room to name, and have yet to say that all are back.
+	Spilled int `json:"cohorts_with_more_losses"`
+	// Unbacked counts the proven revisions whose bytes nobody serves either, but of which nothing shows that they were saved.
+	Unbacked   int      `json:"revisions_unbacked"`
+	UnbackedIn []string `json:"-"` // the first few of their collections
 	// Unproven counts the revisions whose proofs more members have found damaged than can be lying, and have not got back.
 	// It leaves out those whose loss the stewards have acknowledged.
 	Unproven int `json:"proofs_lost"`
@@ -146,8 +151,8 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	if err := status.check(); err != nil {
 		return nil, err
 	}
-	found := s.conclude(c, l)
-	status.Findings, status.Lost = found.List, found.lost(g)
+	status.Findings = s.conclude(c, l).List
+	status.tallyMissing(g)
 	for _, prefix := range slices.SortedFunc(maps.Keys(r.seats), proof.Prefix.Compare) {
 		status.tallyCohort(g, c, prefix, sizes[prefix], astray, l.acknowledged())
 		if last := &status.ByCohort[len(status.ByCohort)-1]; outdated[prefix] {

@@ -230,10 +230,11 @@ func (l *ledger) listFiled(link rpc.Link) (list []record.Filed) {
 			f.Resolved = honest(func(f record.Filed) bool { return f.Resolved })
 			f.Acknowledged = honest(func(f record.Filed) bool { return f.Acknowledged })
 			var dates []proof.Time
+			var counts []uint64
 			for _, other := range copies { // a label proves itself, but a liar can leave it out
-				f.Label, dates = cmp.Or(f.Label, other.Label), append(dates, other.Last)
+				f.Label, dates, counts = cmp.Or(f.Label, other.Label), append(dates, other.Last), append(counts, other.Count)
 			}
-			f.Last = attested(dates, l.council.Faults())
+			f.Last, f.Count = attested(dates, l.council.Faults()), attested(counts, l.council.Faults())
 			list = append(list, f)
 		}
 	}

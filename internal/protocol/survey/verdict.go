@@ -3,6 +3,7 @@ package survey
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -51,6 +52,7 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	var r reasons
 	r.when(s.SignedTwice != 0, "The stewards have signed two different epochs numbered %d, so the ledger has two histories, and a read may miss what was saved under the other.", s.SignedTwice)
 	r.count(s.Lost, "revision is", "revisions are", "proven, but nobody serves the bytes.")
+	r.count(s.Spilled, "cohort has", "cohorts have", "lost more revisions than the ledger has room to name, and the members have not found them all again.")
 	r.count(s.Unproven, "revision has", "revisions have", "a proof that is damaged at several members, and nobody has given them another.")
 	r.count(s.WrittenOff, "write-off has", "write-offs have", "given up on earlier terms of a cohort, so whatever was saved only in those may be lost.")
 	r.count(s.Incomplete, "cohort", "cohorts", "took over without enough of the earlier members, so saved revisions may be missing.")
@@ -60,6 +62,8 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	if !damaged && s.check() != nil {
 		return Verdict{Degraded, []string{"No peer answers and the stewards are out of reach, so the network's state is unknown. Check this machine's connection."}}
 	}
+	r.count(s.Unbacked, "revision is", "revisions are", "proven, but nobody serves the bytes and nothing shows that the write was saved"+s.unbackedIn()+
+		". Its writer may have held the proof back. \"lanternpost findings\" has the names, and the owner can prune the revision.")
 	r.when(s.CutShort, "The survey ran out of time, so the state of some cohorts is unknown.")
 	r.count(unknown, "cohort has", "cohorts have", "members that were too busy or too slow to say how things stand.")
 	r.when(s.Unread, "The stewards did not list the findings that their ledger keeps, so there may be a loss among them.")
@@ -86,6 +90,13 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 		return Verdict{Degraded, r}
 	}
 	return Verdict{OK, []string{}}
+}
+
+func (s *Status) unbackedIn() string {
+	if len(s.UnbackedIn) == 0 {
+		return ""
+	}
+	return ", as in the collection " + strings.Join(s.UnbackedIn, " and the collection ")
 }
 
 // LacksNothing reports whether the survey shows that no disk outside the network can have a last copy. A large network is seldom OK,

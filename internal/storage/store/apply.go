@@ -122,6 +122,9 @@ func (s *Store) setRevision(h *head, ref proof.Ref, old, next row) {
 	s.moveShare(old.charter, next.charter)
 	s.moveShare(old.anchor, next.anchor)
 	s.setItem(ref, old, next)
+	if !next.exists() {
+		s.setCertificate(ref, seglog.Extent{})
+	}
 	if ref == h.order && !next.exists() && slices.Contains(s.lost.refs, ref) {
 		h.keepFrom, h.order = proof.Revision{}, proof.Ref{} // an order that cannot be shown must not keep out what may be the last copy
 	}

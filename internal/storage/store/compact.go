@@ -91,7 +91,7 @@ func (s *Store) plan() error {
 		}
 	}
 	// Pending proposals come first, or a proof could take over their bytes behind the pass.
-	c.ahead = []index.Range{pendingSpace.all(), revisionSpace.all(), shareSpace.all(), noteSpace.all()}
+	c.ahead = []index.Range{pendingSpace.all(), revisionSpace.all(), shareSpace.all(), noteSpace.all(), certificateSpace.all()}
 	s.maintenance.compaction = c
 	return nil
 }
@@ -173,6 +173,9 @@ func (s *Store) pointsInto(c *compaction, key, value []byte) bool {
 	case noteSpace:
 		var n note
 		return s.decode(value, &n) && c.takes(n.record)
+	case certificateSpace:
+		var at seglog.Extent
+		return s.decode(value, &at) && c.takes(at)
 	}
 	var r row
 	return s.decode(value, &r) && (c.takes(r.record) || c.takes(r.body) || c.takes(r.amendment))
@@ -195,6 +198,8 @@ func (s *Store) move(c *compaction, key []byte) error {
 		}
 		s.change(func() { s.setNote(name, note{}) })
 		return nil
+	case certificateSpace:
+		return s.moveCertificate(refOf(key))
 	}
 	err := s.moveProposal(c, refOf(key))
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) {

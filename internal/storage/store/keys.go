@@ -28,6 +28,8 @@ const (
 	valueSpace     keyspace = 'v' // shared id: its encoding
 	noteSpace      keyspace = 'n' // key: note
 	stateSpace     keyspace = 'x' // nothing: state
+
+	certificateSpace keyspace = 'c' // ref: the extent of its certificateRecord
 )
 
 const refBytes = 32 + 8 + 8 + 32

@@ -25,6 +25,21 @@ func (s *Store) Note(key string) ([]byte, error) {
 	})
 }
 
+// Notes lists, in order, up to limit of the keys that start with prefix, come after another, and have a value.
+func (s *Store) Notes(prefix, after string, limit int) ([]string, error) {
+	keys := from(startingWith(noteSpace.key([]byte(prefix))), successor(noteSpace.key([]byte(after))))
+	return view(s, func() (list []string, _ error) {
+		for key, value := range s.index.Walk(keys) {
+			if n := new(note); s.decode(value, n) && len(n.value) > 0 {
+				if list = append(list, string(key[1:])); len(list) == limit {
+					break
+				}
+			}
+		}
+		return list, nil
+	})
+}
+
 // SetNote keeps a small value that lives and dies with the blocks. An empty
 // value deletes the note. Damage that changes the store's id may also have
 // brought back an older value.

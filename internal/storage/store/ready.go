@@ -7,12 +7,17 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-func readyNote(prefix proof.Prefix) string { return "ready/" + prefix.String() }
+const readyNotes = "ready/"
+
+func readyNote(prefix proof.Prefix) string { return readyNotes + prefix.String() }
 
 func termBytes(term proof.Term) []byte { return binary.BigEndian.AppendUint64(nil, uint64(term)) }
 
 // NoteReady notes that the store has been given what was saved under a prefix before a term.
 func (s *Store) NoteReady(prefix proof.Prefix, term proof.Term) error {
+	if err := s.noteUncertified(); err != nil {
+		return err
+	}
 	return s.SetNote(readyNote(prefix), termBytes(term))
 }
 

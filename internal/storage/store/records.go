@@ -29,6 +29,7 @@ const (
 	kindRemove
 	kindShared
 	kindNote
+	kindCertificate
 )
 
 func decodeRecord(kind seglog.Kind, meta []byte) (record, error) {
@@ -48,6 +49,8 @@ func decodeRecord(kind seglog.Kind, meta []byte) (record, error) {
 		r = new(sharedRecord)
 	case kindNote:
 		r = new(noteRecord)
+	case kindCertificate:
+		r = new(certificateRecord)
 	default:
 		return nil, fmt.Errorf("record of kind %d, which only a newer program knows", kind)
 	}

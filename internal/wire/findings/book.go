@@ -3,7 +3,6 @@ package findings
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +14,8 @@ const (
 	// out another. Those over the bound are counted together, in one more
 	// finding that names no peer and no revision.
 	MaxPerKind = 256
+	// MaxUnbacked is as many of that kind as a peer puts in its book, which must fit one message. It lists the rest on request.
+	MaxUnbacked = 32
 	// Max is the most findings in a book.
 	Max = int(Kinds) * (MaxPerKind + 1)
 	// maxShelved findings take about 10 MB. Beyond that, one that is reported again is filed again.
@@ -82,11 +83,7 @@ func (b *Book) Report(now time.Time, f Finding) (news bool) {
 }
 
 func (b *Book) record(now time.Time, f Finding, times uint64) (news bool) {
-	f.Detail = strings.ToValidUTF8(f.Detail[:min(len(f.Detail), maxDetailBytes)], "")
-	if !f.labelFits() {
-		f.Label = Label{}
-	}
-	f.Count, f.First, f.Last, f.Resolved = times, proof.At(now), proof.At(now), false
+	f = f.Seen(now, times)
 	old := b.kinds[f.Kind][f.Subject()]
 	if old != nil {
 		f.Count, f.First = old.Count+times, old.First
@@ -126,9 +123,11 @@ func (b *Book) Spare(f Finding, filed bool) {
 func (b *Book) Withdraw(f Finding) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	delete(b.kinds[f.Kind], f.Subject())
-	delete(b.spare, f.Subject())
-	b.changes++
+	if b.kinds[f.Kind][f.Subject()] != nil {
+		delete(b.kinds[f.Kind], f.Subject())
+		delete(b.spare, f.Subject())
+		b.changes++
+	}
 }
 
 // Open returns the findings of one kind that have not been resolved, in the order of Compare.

@@ -8,16 +8,18 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"strings"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A Kind is what a finding is about. The gravest come first.
+// A Kind is what a finding is about. Their numbers are on disk, so a new one comes last.
 type Kind uint8
 
 const (
-	Loss               Kind = iota // nobody serves the bytes of a proven revision
+	Loss               Kind = iota // nobody serves the bytes of a revision that may have been saved
 	Fork                           // Peer voted for two proposals at one revision
 	Clash                          // Ref hides an earlier revision, which has come back from a lost term
 	WriteOff                       // the ledger gave up on missing terms
@@ -27,18 +29,22 @@ const (
 	Corruption                     // the reporter's own disk damaged or lost data
 	BadProof                       // Peer, or a stranger, sent a proof or bytes that failed
 	Equivocation                   // the stewards signed two different epochs of one number
+	Unbacked                       // nobody serves the bytes of a proven revision, and nothing shows that it was ever saved
 	Kinds                          // how many there are
 )
 
 func (k Kind) String() string {
 	return [Kinds]string{
-		"loss", "fork", "clash", "write-off", "incomplete-handover", "omission", "unanchored", "corruption", "bad-proof", "equivocation",
+		"loss", "fork", "clash", "write-off", "incomplete-handover", "omission", "unanchored", "corruption", "bad-proof", "equivocation", "unbacked",
 	}[k]
 }
 
 // Lasting reports whether findings of this kind are filed in the ledger, to outlive
 // the peers that made them. They are the ones about a revision, and not about a peer or a term.
 func (k Kind) Lasting() bool { return k == Loss || k == Fork || k == Clash || k == Unanchored }
+
+// Labelled reports whether findings of this kind name their block's collection.
+func (k Kind) Labelled() bool { return k.Lasting() || k == Unbacked }
 
 // HasCases reports whether one finding of this kind stands for all the revisions on which a peer has failed.
 func (k Kind) HasCases() bool { return k == Omission || k == BadProof }
@@ -70,7 +76,7 @@ type Finding struct {
 	// Ref is the revision concerned. For a whole cohort, it is the first id of
 	// the prefix and the term. For Omission and BadProof, it is the latest case.
 	Ref    proof.Ref
-	Label  Label // of Ref's block, for a lasting kind; zero if it is not known, or the name is very long
+	Label  Label // of Ref's block, if the kind is Labelled; zero if it is not known, or the name is very long
 	Detail string
 
 	// The Book sets these.
@@ -96,7 +102,17 @@ func (f *Finding) Code(c *codec.Coder) {
 }
 
 func (f *Finding) labelFits() bool {
-	return f.Kind.Lasting() && len(f.Label.Name) <= maxNameBytes && proof.NewBlockID(f.Label.Collection, f.Label.Name) == f.Ref.Block
+	return f.Kind.Labelled() && len(f.Label.Name) <= maxNameBytes && proof.NewBlockID(f.Label.Collection, f.Label.Name) == f.Ref.Block
+}
+
+// Seen returns f as an open finding that was first seen just now, cut to fit its encoding.
+func (f Finding) Seen(now time.Time, times uint64) Finding {
+	f.Detail = strings.ToValidUTF8(f.Detail[:min(len(f.Detail), maxDetailBytes)], "")
+	if !f.labelFits() {
+		f.Label = Label{}
+	}
+	f.Count, f.First, f.Last, f.Resolved = times, proof.At(now), proof.At(now), false
+	return f
 }
 
 // A Subject is what all reports of one fault have in common.
@@ -108,6 +124,18 @@ type Subject struct {
 
 // Subject returns what f is a report of.
 func (f *Finding) Subject() Subject { return Subject{f.Kind, f.Peer, f.About()} }
+
+// LossesUnder returns the finding by which the ledger stands for the losses under a prefix that it has no room to name.
+func LossesUnder(prefix proof.Prefix) Finding {
+	return Finding{Kind: Loss, Ref: proof.Ref{Block: prefix.First(), Hash: proof.Hash{1, prefix.Len}}}
+}
+
+// Under returns the prefix of a finding that [LossesUnder] has made.
+func (s Subject) Under() (_ proof.Prefix, ok bool) {
+	prefix := s.Ref.Block.Prefix(min(s.Ref.Hash[1], proof.MaxPrefixBits))
+	f := LossesUnder(prefix)
+	return prefix, s == f.Subject()
+}
 
 // NewClash returns the finding that later hides a revision which has come back.
 //

@@ -66,6 +66,8 @@ var bodies = map[Kind]func() Body{
 	KindRetire:   func() Body { return new(Retire) },
 	KindClock:    func() Body { return new(Clock) },
 	KindShare:    func() Body { return new(Share) },
+
+	KindLossesEnded: func() Body { return new(LossesEnded) },
 }
 
 // A Tx is a signed request to change the ledger. None takes effect twice.

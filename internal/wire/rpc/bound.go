@@ -33,8 +33,10 @@ func Longest(timeout time.Duration, bytes int) time.Duration {
 func callBytes(request wire.Message) int {
 	reply := wire.MaxMessageBytes
 	switch m := request.(type) {
-	case *wire.Offer, *wire.Publish, *wire.Stamp, *wire.Errand, *wire.Survey, *wire.AskLateness:
+	case *wire.Offer, *wire.Publish, *wire.Stamp, *wire.Errand, *wire.Survey:
 		reply = 0
+	case *wire.AskAcks:
+		reply = len(m.Refs) * itemBytes
 	case *wire.Query:
 		reply = int(m.MaxBytes)
 	case *wire.Fetch:
