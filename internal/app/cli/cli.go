@@ -5,6 +5,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,15 +13,18 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/release"
 	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -42,6 +46,8 @@ type grammar struct {
 	Delete deleteCommand `cmd:"" group:"Blocks" help:"Mark a block as deleted. Its history stays until pruned."`
 	Prune  pruneCommand  `cmd:"" group:"Blocks" help:"Drop a block's older revisions for good."`
 
+	ResetFloors resetFloorsCommand `cmd:"" group:"Blocks" ignores:"collection" help:"Forget which revisions this home has seen, after its floors were lost or damaged."`
+
 	Add     addCommand         `cmd:"" group:"Files and folders" help:"Store a folder or a file of any size."`
 	Ls      lsCommand          `cmd:"" group:"Files and folders" help:"List what was added, or what is in one folder."`
 	Restore restoreCommand     `cmd:"" group:"Files and folders" help:"Bring a folder back."`
@@ -57,6 +63,7 @@ type grammar struct {
 	Accept   acceptCommand   `cmd:"" group:"Collections" help:"Keep a grant, to write to its collection with --collection."`
 	Move     moveCommand     `cmd:"" group:"Collections" help:"Bring a collection over from a network that has lost its stewards."`
 	Revoke   revokeCommand   `cmd:"" group:"Collections" help:"Stop a writer. What it has written stays."`
+	Writers  writersCommand  `cmd:"" group:"Collections" help:"List the keys that may write to a collection."`
 
 	Key    keyCommand     `cmd:"" group:"Forming a network" ignores:"collection" help:"Show a home's id, making its key if it has none."`
 	Found  genesisCommand `cmd:"" group:"Forming a network" ignores:"genesis,collection" name:"genesis" help:"Write the genesis file of a new network."`
@@ -72,6 +79,7 @@ type grammar struct {
 	Pardon      pardonCommand      `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to let an evicted peer hold seats again."`
 	WriteOff    writeOffCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to stop waiting for members that will not come back."`
 	Acknowledge acknowledgeCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to accept the losses so far, so that status can show new ones."`
+	RaiseLevel  raiseLevelCommand  `cmd:"" group:"Governing a network" ignores:"collection" help:"As a steward, vote to put a newer release's rules in force."`
 	Inviters    invitersCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"List who may invite, or vote to change that."`
 	Invitations invitationsCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"List invitations, or cancel one."`
 
@@ -85,15 +93,18 @@ type grammar struct {
 
 const description = `A peer-to-peer block store in which every copy carries its proof.
 
-Exit codes: 0 done, 1 other error, 2 usage or bad input, 3 absent, 4 refused, 5 conflict, 6 outcome unknown, 7 invalid proof or bytes.`
+Exit codes: 0 done, 1 other error, 2 usage or bad input, 3 absent, 4 refused, 5 conflict, 6 outcome unknown, 7 invalid proof or bytes, 9 delivered with a caveat (unconfirmed, a gap, forked or unanchored).`
 
 // Main runs the command in os.Args and returns its exit code.
 func Main() int {
+	// By default Go ends a crash with 2, which would pass for bad input: nothing written, and not worth a restart.
+	debug.SetTraceback("crash")
 	var g grammar
 	parser := kong.Must(&g,
 		kong.Name("lanternpost"), kong.Description(description), kong.Vars{"version": version()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
-		kong.KindMapper(reflect.String, kong.MapperFunc(exactString)), kong.BindToProvider(interruptible))
+		kong.KindMapper(reflect.String, kong.MapperFunc(exactString)), kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(duration)),
+		kong.BindToProvider(interruptible))
 	if len(os.Args) == 1 {
 		parser.Stdout, parser.Exit = os.Stderr, func(int) {}
 		parser.Parse([]string{"--help"})
@@ -107,8 +118,8 @@ func Main() int {
 	for _, flag := range ignoredFlags(command) {
 		warn("--%s has no effect on this command", flag)
 	}
-	if err = command.Run(&g.globals); err == nil {
-		err = syncIfFile(os.Stdout)
+	if err = command.Run(&g.globals); err == nil || exitCode(err) == exitCaveat {
+		err = cmp.Or(syncIfFile(os.Stdout), err)
 	}
 	if err != nil {
 		warn("%v", err)
@@ -153,11 +164,7 @@ func interruptible() context.Context {
 }
 
 func version() string {
-	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return "lanternpost (unknown version)"
-	}
-	return fmt.Sprintf("lanternpost %s, built with %s", info.Main.Version, info.GoVersion)
+	return fmt.Sprintf("lanternpost %s, built with %s; supports levels %d to %d", release.Name(), runtime.Version(), record.Level4, record.NewestLevel)
 }
 
 const (
@@ -168,6 +175,7 @@ const (
 	exitConflict
 	exitUnknown
 	exitInvalid
+	exitCaveat = 9
 )
 
 // exitCodes is searched in order, because one error may wrap several. An
@@ -193,6 +201,9 @@ func exitCode(err error) int {
 				return class.code
 			}
 		}
+	}
+	if _, ok := errors.AsType[client.Caveat](err); ok {
+		return exitCaveat
 	}
 	return exitOther
 }

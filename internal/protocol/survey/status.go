@@ -2,9 +2,11 @@ package survey
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -22,7 +24,11 @@ type Status struct {
 	Peers   int        `json:"peers"` // that are live
 	Silent  int        `json:"silent_peers"`
 	Evicted int        `json:"evicted_peers"`
+	// SilentIDs names the peers that did not answer this survey and, unless there are hundreds, those that the stewards have given up on.
+	SilentIDs []proof.Key `json:"silent_peer_ids"`
 	Stewardship
+	Levels
+	Releases []Release `json:"releases"` // that the stewards and peers who answered say that they run
 
 	Cohorts      int `json:"cohorts"`
 	InHandover   int `json:"cohorts_in_handover"`
@@ -32,6 +38,8 @@ type Status struct {
 	Unlisted     int `json:"cohorts_unlisted"`     // the survey did not learn who sits in them
 
 	Revisions uint64 `json:"revisions"`
+	// Partial means that too few members of some cohort were heard to count what it has, so Revisions and Backlog may be higher.
+	Partial bool `json:"counts_partial"`
 	// Lost counts the proven revisions whose bytes have been served by nobody for a long time.
 	Lost int `json:"revisions_lost"`
 	// Spilled counts the cohorts that have had more losses than the ledger has room to name, and have yet to say that all are back.
@@ -51,6 +59,12 @@ type Status struct {
 	// Seconds estimates when the others will be in place. It is nil until most of them are under way.
 	Seconds *float64 `json:"repair_seconds"`
 
+	// ScrubSeconds is the age of the oldest of the seated peers' last completed scrubs, counted from its beginning. Those peers have
+	// read and hashed all that they hold since then. It is their own word, and nil if none has completed one.
+	ScrubSeconds *uint32 `json:"oldest_scrub_seconds"`
+	// Unscrubbed counts the seated peers that have answered, and have yet to complete their first scrub.
+	Unscrubbed int `json:"peers_unscrubbed"`
+
 	Coverage
 	CutShort bool           `json:"cut_short"` // the time ran out before every peer had had its chance to answer
 	Unsaved  bool           `json:"-"`         // see [Surveyor]
@@ -65,11 +79,20 @@ type Status struct {
 // UnderWay returns the part of the backlog that waits for nothing but its turn.
 func (s *Status) UnderWay() uint64 { return s.Backlog - min(s.Stuck+s.Deferred, s.Backlog) }
 
+// AtLeast returns the words that go before the figures for revisions and repair, if those are partial.
+func (s *Status) AtLeast() string {
+	if s.Partial {
+		return "at least "
+	}
+	return ""
+}
+
 // PeerStatus is one peer's word on itself.
 type PeerStatus struct {
 	ID                        proof.Key
 	Seats                     int
 	Revisions, Bytes, Backlog uint64
+	Runs                      wire.Program
 }
 
 // CohortStatus is what the members of one cohort say of it.
@@ -131,10 +154,11 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	g, status, c := s.Verifier.Genesis(), new(Status), s.newCensus(link, r)
 	for _, peer := range c.inOrder() {
 		c.askStatus(peer, func(reply *wire.Status) *wire.Status {
-			status.ByPeer = append(status.ByPeer, PeerStatus{peer.ID, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies})
+			status.ByPeer = append(status.ByPeer, PeerStatus{peer.ID, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies, reply.Runs})
 			if !peer.seated {
 				return new(wire.Status)
 			}
+			status.tallyScrub(reply.ScrubSeconds)
 			return part.narrow(reply)
 		})
 	}
@@ -148,7 +172,10 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 
 	slices.SortFunc(status.ByPeer, func(a, b PeerStatus) int { return a.ID.Compare(b.ID) })
 	status.Coverage = c.coverage(l, func(r *respondent) bool { return r.said != nil })
-	if err := status.check(); err != nil {
+	troubles := l.troubles(link, g, s.Verifier.Council())
+	if err := status.check(); err != nil && len(troubles) > 0 { // as at a founding, before any peer has joined
+		return nil, fmt.Errorf("%w. %s", err, strings.Join(troubles, " "))
+	} else if err != nil {
 		return nil, err
 	}
 	status.Findings = s.conclude(c, l).List
@@ -163,6 +190,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	part.widen(status)
 
 	status.Stewardship = l.stewardship(g, s.Verifier.Council())
+	status.Troubles = troubles
 	if pair := s.Verifier.Equivocation(); pair != nil {
 		status.SignedTwice = pair[0].Number
 	}
@@ -174,13 +202,24 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 		}
 	} else {
 		status.readLedger(l)
+		status.Levels = l.levels(g)
 		if status.Unlisted = r.unlisted; len(part) == 0 {
 			status.Unlisted = max(status.Cohorts-len(r.seats), count(status.Cohorts > 0 && !r.seats.coversAll()))
 		}
 	}
-	status.Unsaved = s.Unsaved
+	// Among t members who answer, more than f have each saved revision.
+	status.Partial = status.Unlisted > 0 || slices.ContainsFunc(status.ByCohort, func(c CohortStatus) bool { return c.Answered < g.Threshold })
+	status.SilentIDs, status.Unsaved, status.Releases = c.silentPeers(), s.Unsaved, releases(l, status.ByPeer)
 	status.Verdict = Judge(g, status)
 	return status, nil
+}
+
+func (s *Status) tallyScrub(seconds uint32) {
+	if seconds == 0 {
+		s.Unscrubbed++
+	} else if s.ScrubSeconds == nil || seconds > *s.ScrubSeconds {
+		s.ScrubSeconds = &seconds
+	}
 }
 
 func (s *Status) readLedger(l *ledger) {

@@ -2,10 +2,12 @@ package survey
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -49,6 +51,7 @@ func canvass[R wire.Message](link rpc.Link, l *ledger, stewards proof.Council, l
 	read = func(steward proof.Steward, request wire.Message, pages []R, bytes int) {
 		p.ask(steward.Contact, request, pageLimit, func(a rpc.Answer) {
 			page, err := rpc.As[R](a)
+			l.busy = l.busy || errors.Is(err, wire.ErrBusy)
 			if err != nil || len(pages) >= list.maxPages {
 				return
 			}
@@ -89,6 +92,7 @@ type ledger struct {
 	reports        []record.Report // those that an honest steward has shown, oldest first
 	filed          []record.Filed  // likewise, in no order
 	unread         bool            // too few listed those for a liar to be unable to hide one
+	busy           bool            // a steward has said that it is, as one does that has not caught up
 	alive          func()          // see [poller]
 }
 
@@ -135,6 +139,10 @@ type Stewardship struct {
 	CutOff int `json:"stewards_cut_off,omitempty"`
 	// SignedTwice is the number of an epoch that the stewards are proven to have signed twice, or zero.
 	SignedTwice proof.Term `json:"epoch_signed_twice,omitempty"`
+	// Without is the stewards whom others say that they have not waited for, because they were started with --without.
+	Without []proof.Key `json:"stewards_started_without,omitempty"`
+	// Troubles is what stewards who do not vote, or get no block agreed, say of the cause.
+	Troubles []string `json:"-"`
 }
 
 // stewardship may be called on a nil ledger.
@@ -147,7 +155,20 @@ func (l *ledger) stewardship(g *proof.Genesis, council proof.Council) Stewardshi
 	for _, r := range l.replies {
 		s.CutOff += count(Stewardship{Stalled: r.Stalled}.stalled(g) || r.Unheard > r.Status.Peers[record.Live]/2)
 	}
+	for _, steward := range l.council {
+		if slices.ContainsFunc(l.replies, func(r *wire.Ledger) bool { return slices.Contains(r.Without, steward.ID) }) {
+			s.Without = append(s.Without, steward.ID)
+		}
+	}
 	return s
+}
+
+// troubles asks the stewards what keeps them from voting, unless all that answer are well. It may be called on a nil ledger.
+func (l *ledger) troubles(link rpc.Link, g *proof.Genesis, stewards proof.Council) []string {
+	if l != nil && !l.busy && l.stewardship(g, stewards).CutOff == 0 {
+		return nil
+	}
+	return council.ExplainAll(stewards, council.AskWaiting(link, stewards, stragglerGrace))
 }
 
 // stalled allows the ledger as long as a lease, which is the longest pause that writers do not notice.
@@ -156,7 +177,7 @@ func (s Stewardship) stalled(g *proof.Genesis) bool { return s.Stalled > g.Timin
 // ledger returns nil if all the stewards that answer could be liars.
 func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 	changes := len(s.Verifier.Successions())
-	council, first := s.Verifier.Council(), &wire.AskLedger{Equivocation: s.Verifier.Equivocation()}
+	council, first := s.Verifier.Council(), &wire.AskLedger{Equivocation: s.Verifier.Equivocation(), WithLevels: true}
 	if !withReports {
 		first.AfterReport = noReports
 	}
@@ -167,7 +188,7 @@ func (s Surveyor) ledger(link rpc.Link, withReports bool) *ledger {
 		if !page.More || len(page.Reports) == 0 {
 			return nil
 		}
-		return &wire.AskLedger{AfterReport: page.Reports[len(page.Reports)-1].Number}
+		return &wire.AskLedger{AfterReport: page.Reports[len(page.Reports)-1].Number, WithLevels: true}
 	}})
 	if len(s.Verifier.Successions()) > changes {
 		return s.ledger(link, withReports) // we have just learned that other stewards serve now, or that one has moved
@@ -243,20 +264,21 @@ func (l *ledger) listFiled(link rpc.Link) (list []record.Filed) {
 
 // listPeers returns each steward's listing of every peer that is seated or likely to answer.
 func (l *ledger) listPeers(link rpc.Link) map[proof.Key][]wire.ListedPeer {
+	skipGone := figure(l, func(r *wire.Ledger) int { return admitted(r) - r.Status.Peers[record.Live] }) > maxGoneNamed
 	turn := func(page *wire.Peers, _ int) (next wire.Message) {
 		if page.More && len(page.Peers) > 0 {
-			next = &wire.ListPeers{After: page.Peers[len(page.Peers)-1].ID, SkipGone: true}
+			next = &wire.ListPeers{After: page.Peers[len(page.Peers)-1].ID, SkipGone: skipGone}
 		}
 		var kept []wire.ListedPeer
 		for _, p := range page.Peers {
-			if !p.Gone() {
+			if !skipGone || !p.Gone() {
 				kept = append(kept, p)
 			}
 		}
 		page.Peers = kept
 		return next
 	}
-	_, books := canvass(link, l, l.heard, listing[*wire.Peers]{&wire.ListPeers{SkipGone: true}, maxPeers / wire.MaxPeers, turn, weighPeers})
+	_, books := canvass(link, l, l.heard, listing[*wire.Peers]{&wire.ListPeers{SkipGone: skipGone}, maxPeers / wire.MaxPeers, turn, weighPeers})
 	listings := make(map[proof.Key][]wire.ListedPeer)
 	for _, pages := range books {
 		var last proof.Key
@@ -270,6 +292,10 @@ func (l *ledger) listPeers(link rpc.Link) map[proof.Key][]wire.ListedPeer {
 	}
 	return listings
 }
+
+// maxGoneNamed is how many peers may be other than live before a survey stops listing those that have gone.
+// It names them and asks them nothing, so they are not worth many pages of the roster.
+const maxGoneNamed = 256
 
 func weighPeers(page *wire.Peers) (bytes int) {
 	const peerBytes, itemBytes = 256, 16
@@ -288,8 +314,17 @@ func (l *ledger) roster(link rpc.Link) roll {
 	listings, faults := l.listPeers(link), l.council.Faults()
 	r := roll{seats: make(seating), elsewhere: make(map[proof.Key][]proof.Contact)}
 	for _, id := range slices.SortedFunc(maps.Keys(listings), proof.Key.Compare) {
-		given := listings[id]
+		var given []wire.ListedPeer
+		var silent int // stewards who have not heard from it lately
+		for _, p := range listings[id] {
+			if silent += count(p.Presence == record.Silent || p.Presence == record.Absent); !p.Gone() {
+				given = append(given, p)
+			}
+		}
 		if len(given) <= faults {
+			if silent > faults {
+				r.gone = append(r.gone, id)
+			}
 			continue
 		}
 		contacts := addresses(given, faults)
