@@ -14,7 +14,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | reads and writes | [floors](floors.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
-| repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [audits](audits.md), [the store](store.md), [restored backups](backups.md) |
+| repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [restored backups](backups.md) |
 | the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
 | load | [at a server](load.md), [at a caller](calling-load.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md) |
@@ -45,7 +45,6 @@ A bug's name gives the area or the check in which it was found.
 
 Most of these were tried in vain, or only in part. Each file says what was tried, or that nothing was, and [the README](../README.md#known-issues) says what to do meanwhile.
 
-- [repair-60](bugs/repair-60.md): After more than f faults in a cohort, a proof that was held back can pass for a loss
 - [stewards-21](bugs/stewards-21.md): After the stewards' clocks leap, retired members have longer to backdate a proof
 - [archive-214](bugs/archive-214.md): A first `move` that reaches only members who missed a prune publishes the pruned revisions
 - [archive-179](bugs/archive-179.md): A mapped file in memory that goes back and forth can be saved as a mixture
@@ -92,7 +91,7 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 | outside | [1](bugs/outside-1.md), [2](bugs/outside-2.md), [3](bugs/outside-3.md), [4](bugs/outside-4.md), [5](bugs/outside-5.md), [6](bugs/outside-6.md), [7](bugs/outside-7.md), [8](bugs/outside-8.md), [9](bugs/outside-9.md), [10](bugs/outside-10.md), [11](bugs/outside-11.md), [12](bugs/outside-12.md), [13](bugs/outside-13.md), [14](bugs/outside-14.md), [31](bugs/outside-31.md), [32](bugs/outside-32.md), [33](bugs/outside-33.md), [34](bugs/outside-34.md), [41](bugs/outside-41.md), [42](bugs/outside-42.md), [43](bugs/outside-43.md), [44](bugs/outside-44.md), [45](bugs/outside-45.md), [60](bugs/outside-60.md), [61](bugs/outside-61.md), [70](bugs/outside-70.md), [71](bugs/outside-71.md), [72](bugs/outside-72.md), [80](bugs/outside-80.md), [81](bugs/outside-81.md), [90](bugs/outside-90.md), [100](bugs/outside-100.md), [130](bugs/outside-130.md), [131](bugs/outside-131.md), [150](bugs/outside-150.md), [151](bugs/outside-151.md), [180](bugs/outside-180.md), [200](bugs/outside-200.md), [210](bugs/outside-210.md), [211](bugs/outside-211.md) |
 | protocol | [1](bugs/protocol-1.md), [2](bugs/protocol-2.md), [3](bugs/protocol-3.md), [4](bugs/protocol-4.md), [5](bugs/protocol-5.md), [6](bugs/protocol-6.md), [7](bugs/protocol-7.md), [8](bugs/protocol-8.md), [9](bugs/protocol-9.md), [10](bugs/protocol-10.md), [11](bugs/protocol-11.md), [12](bugs/protocol-12.md), [13](bugs/protocol-13.md), [14](bugs/protocol-14.md), [15](bugs/protocol-15.md), [16](bugs/protocol-16.md), [17](bugs/protocol-17.md), [18](bugs/protocol-18.md) |
 | reads | [1](bugs/reads-1.md), [3](bugs/reads-3.md), [4](bugs/reads-4.md), [5](bugs/reads-5.md), [6](bugs/reads-6.md), [7](bugs/reads-7.md), [8](bugs/reads-8.md), [9](bugs/reads-9.md), [10](bugs/reads-10.md), [20](bugs/reads-20.md), [21](bugs/reads-21.md), [30](bugs/reads-30.md), [40](bugs/reads-40.md), [50](bugs/reads-50.md), [51](bugs/reads-51.md), [52](bugs/reads-52.md), [53](bugs/reads-53.md), [54](bugs/reads-54.md), [60](bugs/reads-60.md), [61](bugs/reads-61.md), [62](bugs/reads-62.md) |
-| repair | [1](bugs/repair-1.md), [2](bugs/repair-2.md), [3](bugs/repair-3.md), [4](bugs/repair-4.md), [5](bugs/repair-5.md), [6](bugs/repair-6.md), [7](bugs/repair-7.md), [8](bugs/repair-8.md), [9](bugs/repair-9.md), [10](bugs/repair-10.md), [11](bugs/repair-11.md), [12](bugs/repair-12.md), [13](bugs/repair-13.md), [14](bugs/repair-14.md), [15](bugs/repair-15.md), [16](bugs/repair-16.md), [17](bugs/repair-17.md), [18](bugs/repair-18.md), [19](bugs/repair-19.md), [20](bugs/repair-20.md), [21](bugs/repair-21.md), [22](bugs/repair-22.md), [23](bugs/repair-23.md), [24](bugs/repair-24.md), [25](bugs/repair-25.md), [26](bugs/repair-26.md), [27](bugs/repair-27.md), [28](bugs/repair-28.md), [29](bugs/repair-29.md), [30](bugs/repair-30.md), [31](bugs/repair-31.md), [32](bugs/repair-32.md), [33](bugs/repair-33.md), [34](bugs/repair-34.md), [35](bugs/repair-35.md), [36](bugs/repair-36.md), [37](bugs/repair-37.md), [38](bugs/repair-38.md), [39](bugs/repair-39.md), [40](bugs/repair-40.md), [41](bugs/repair-41.md), [42](bugs/repair-42.md), [50](bugs/repair-50.md), [51](bugs/repair-51.md), [52](bugs/repair-52.md), [53](bugs/repair-53.md), [70](bugs/repair-70.md), [71](bugs/repair-71.md), [80](bugs/repair-80.md), [81](bugs/repair-81.md), [90](bugs/repair-90.md), [91](bugs/repair-91.md), [92](bugs/repair-92.md), [93](bugs/repair-93.md), [100](bugs/repair-100.md), [110](bugs/repair-110.md), [120](bugs/repair-120.md), [121](bugs/repair-121.md), [122](bugs/repair-122.md), [130](bugs/repair-130.md), [131](bugs/repair-131.md), [132](bugs/repair-132.md), [133](bugs/repair-133.md), [140](bugs/repair-140.md), [141](bugs/repair-141.md), [150](bugs/repair-150.md), [151](bugs/repair-151.md), [170](bugs/repair-170.md), [171](bugs/repair-171.md), [172](bugs/repair-172.md), [173](bugs/repair-173.md), [180](bugs/repair-180.md), [181](bugs/repair-181.md), [190](bugs/repair-190.md) |
+| repair | [1](bugs/repair-1.md), [2](bugs/repair-2.md), [3](bugs/repair-3.md), [4](bugs/repair-4.md), [5](bugs/repair-5.md), [6](bugs/repair-6.md), [7](bugs/repair-7.md), [8](bugs/repair-8.md), [9](bugs/repair-9.md), [10](bugs/repair-10.md), [11](bugs/repair-11.md), [12](bugs/repair-12.md), [13](bugs/repair-13.md), [14](bugs/repair-14.md), [15](bugs/repair-15.md), [16](bugs/repair-16.md), [17](bugs/repair-17.md), [18](bugs/repair-18.md), [19](bugs/repair-19.md), [20](bugs/repair-20.md), [21](bugs/repair-21.md), [22](bugs/repair-22.md), [23](bugs/repair-23.md), [24](bugs/repair-24.md), [25](bugs/repair-25.md), [26](bugs/repair-26.md), [27](bugs/repair-27.md), [28](bugs/repair-28.md), [29](bugs/repair-29.md), [30](bugs/repair-30.md), [31](bugs/repair-31.md), [32](bugs/repair-32.md), [33](bugs/repair-33.md), [34](bugs/repair-34.md), [35](bugs/repair-35.md), [36](bugs/repair-36.md), [37](bugs/repair-37.md), [38](bugs/repair-38.md), [39](bugs/repair-39.md), [40](bugs/repair-40.md), [41](bugs/repair-41.md), [42](bugs/repair-42.md), [50](bugs/repair-50.md), [51](bugs/repair-51.md), [52](bugs/repair-52.md), [53](bugs/repair-53.md), [60](bugs/repair-60.md), [70](bugs/repair-70.md), [71](bugs/repair-71.md), [80](bugs/repair-80.md), [81](bugs/repair-81.md), [90](bugs/repair-90.md), [91](bugs/repair-91.md), [92](bugs/repair-92.md), [93](bugs/repair-93.md), [100](bugs/repair-100.md), [110](bugs/repair-110.md), [120](bugs/repair-120.md), [121](bugs/repair-121.md), [122](bugs/repair-122.md), [130](bugs/repair-130.md), [131](bugs/repair-131.md), [132](bugs/repair-132.md), [133](bugs/repair-133.md), [140](bugs/repair-140.md), [141](bugs/repair-141.md), [150](bugs/repair-150.md), [151](bugs/repair-151.md), [170](bugs/repair-170.md), [171](bugs/repair-171.md), [172](bugs/repair-172.md), [173](bugs/repair-173.md), [180](bugs/repair-180.md), [181](bugs/repair-181.md), [190](bugs/repair-190.md) |
 | sim | [1](bugs/sim-1.md), [2](bugs/sim-2.md), [3](bugs/sim-3.md), [4](bugs/sim-4.md), [5](bugs/sim-5.md), [6](bugs/sim-6.md), [7](bugs/sim-7.md), [8](bugs/sim-8.md), [9](bugs/sim-9.md), [10](bugs/sim-10.md), [11](bugs/sim-11.md), [12](bugs/sim-12.md), [13](bugs/sim-13.md), [14](bugs/sim-14.md), [20](bugs/sim-20.md), [21](bugs/sim-21.md), [22](bugs/sim-22.md), [23](bugs/sim-23.md), [24](bugs/sim-24.md), [25](bugs/sim-25.md) |
 | stewards | [1](bugs/stewards-1.md), [2](bugs/stewards-2.md), [3](bugs/stewards-3.md), [4](bugs/stewards-4.md), [5](bugs/stewards-5.md), [6](bugs/stewards-6.md), [7](bugs/stewards-7.md), [8](bugs/stewards-8.md), [9](bugs/stewards-9.md), [10](bugs/stewards-10.md), [11](bugs/stewards-11.md), [12](bugs/stewards-12.md), [13](bugs/stewards-13.md), [14](bugs/stewards-14.md), [15](bugs/stewards-15.md), [16](bugs/stewards-16.md), [17](bugs/stewards-17.md), [18](bugs/stewards-18.md), [19](bugs/stewards-19.md), [20](bugs/stewards-20.md), [22](bugs/stewards-22.md), [23](bugs/stewards-23.md), [24](bugs/stewards-24.md), [25](bugs/stewards-25.md), [26](bugs/stewards-26.md), [27](bugs/stewards-27.md), [28](bugs/stewards-28.md), [29](bugs/stewards-29.md), [30](bugs/stewards-30.md), [31](bugs/stewards-31.md), [32](bugs/stewards-32.md), [33](bugs/stewards-33.md), [34](bugs/stewards-34.md), [35](bugs/stewards-35.md), [36](bugs/stewards-36.md), [37](bugs/stewards-37.md), [38](bugs/stewards-38.md), [39](bugs/stewards-39.md), [45](bugs/stewards-45.md), [50](bugs/stewards-50.md), [51](bugs/stewards-51.md), [52](bugs/stewards-52.md), [53](bugs/stewards-53.md), [54](bugs/stewards-54.md), [55](bugs/stewards-55.md), [60](bugs/stewards-60.md), [61](bugs/stewards-61.md), [62](bugs/stewards-62.md), [63](bugs/stewards-63.md), [70](bugs/stewards-70.md), [71](bugs/stewards-71.md), [72](bugs/stewards-72.md), [80](bugs/stewards-80.md), [90](bugs/stewards-90.md), [91](bugs/stewards-91.md), [100](bugs/stewards-100.md), [101](bugs/stewards-101.md), [102](bugs/stewards-102.md), [103](bugs/stewards-103.md), [110](bugs/stewards-110.md), [111](bugs/stewards-111.md), [112](bugs/stewards-112.md), [113](bugs/stewards-113.md), [114](bugs/stewards-114.md), [115](bugs/stewards-115.md), [120](bugs/stewards-120.md), [121](bugs/stewards-121.md), [122](bugs/stewards-122.md), [130](bugs/stewards-130.md), [131](bugs/stewards-131.md), [132](bugs/stewards-132.md), [133](bugs/stewards-133.md), [134](bugs/stewards-134.md), [135](bugs/stewards-135.md), [136](bugs/stewards-136.md) |
 | store | [1](bugs/store-1.md), [2](bugs/store-2.md), [4](bugs/store-4.md), [5](bugs/store-5.md), [6](bugs/store-6.md), [7](bugs/store-7.md), [8](bugs/store-8.md), [9](bugs/store-9.md), [10](bugs/store-10.md), [11](bugs/store-11.md), [12](bugs/store-12.md), [13](bugs/store-13.md), [14](bugs/store-14.md), [17](bugs/store-17.md), [18](bugs/store-18.md), [20](bugs/store-20.md), [21](bugs/store-21.md), [22](bugs/store-22.md), [23](bugs/store-23.md), [24](bugs/store-24.md), [30](bugs/store-30.md), [31](bugs/store-31.md), [32](bugs/store-32.md), [40](bugs/store-40.md), [41](bugs/store-41.md), [50](bugs/store-50.md), [51](bugs/store-51.md), [52](bugs/store-52.md), [53](bugs/store-53.md), [54](bugs/store-54.md), [55](bugs/store-55.md), [60](bugs/store-60.md), [70](bugs/store-70.md), [80](bugs/store-80.md), [90](bugs/store-90.md), [110](bugs/store-110.md), [111](bugs/store-111.md), [112](bugs/store-112.md), [114](bugs/store-114.md), [115](bugs/store-115.md), [120](bugs/store-120.md), [121](bugs/store-121.md), [130](bugs/store-130.md), [140](bugs/store-140.md) |

@@ -66,7 +66,7 @@ if it has over 10,000 more folders and links than its files and distinct listing
 ## What is still weak
 
 - A write-off keeps a network `damaged`, even once every block has been written again, until the stewards vote to [acknowledge it](gaps.md#when-to-stop-looking).
-- In a cohort that has had more than f faults at once, or two liars and no member with the room or the time to inherit, a writer can make a network `damaged` with a proof that it has held back, until the stewards acknowledge the loss or the owner prunes it: see [repair-60](bugs/repair-60.md). Otherwise it [no longer can](bugs/repair-20.md).
+- A writer can make a network `degraded` with a proof that it has held back, until the owner prunes it. It [can no longer](certificates.md) make one `damaged`.
 - One silent member makes a network `degraded`, so a large one of volunteers will seldom be `ok`. One liar can do the same. There, alert on `damaged` and read the reasons.
 - A manifest in the present format may admit to any number of folders, as it always could to any number of files. `ls` shows both before anything is restored.
 - Bytes that have rotted on every disk are not known until something reads them, and `where` reads only those of a folder's chunks that are compressed, from one member. We flipped a byte in all seven copies of one: all looked well until a `restore`, and about 7 s after that the verdict was `damaged`.

@@ -141,8 +141,8 @@ func (n *Node) fitsDatagram(o *outgoing, length int) bool {
 	switch {
 	case wire.ClassOf(o.request) != wire.Write:
 		return length <= datagram.MaxRequestBytes
-	case rpc.Is[*wire.Certify](o.request) && length <= datagram.MaxRequestBytes: // or it would drive the next write to open streams
-		return true
+	case rpc.Is[*wire.Certify](o.request) && length <= datagram.MaxRequestBytes:
+		return n.roundBytes.Load() < maxRoundBytes/2 // it takes none of that room, or it would drive a lone writer to open streams
 	case !isRound(o.request) || length > datagram.MaxLongRequestBytes:
 		return false
 	case n.roundBytes.Add(int64(length)) > maxRoundBytes:

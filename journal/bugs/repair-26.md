@@ -1,6 +1,6 @@
 # repair-26: One member's bare proof had a whole cohort report the loss of what was never saved
 
-Status: fixed.
+Status: fixed. [Certificates](../certificates.md) have since replaced lateness, and the tests of its promises have gone with it.
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** There are two new messages in version 4, and a silent member puts off the report of a loss by 3 s. The bytes stay wanted, so the verdict is `degraded` until the owner prunes the revision. With more than f bad members, a real loss may show only in that way.
 
-**Test.** `TestAMemberAndAWriterCannotHaveALossReportedOfWhatWasNeverSaved`, `TestAWriterAloneCannotHaveALossReportedByWayOfAnUnwittingMember`, `TestARealLossIsReportedThoughAllWhoCanSayThatItWasLateDo` and `TestARevisionThatIsSavedAfterAllCanBeReportedLost` in `internal/protocol/repair`.
+**Test.** `TestAMemberAndAWriterCannotHaveALossReportedOfWhatWasNeverSaved`, `TestAWriterAloneCannotHaveALossReportedByWayOfAnUnwittingMember`, `TestARealLossIsReportedThoughLiarsDenyThatItWasSaved` and `TestARevisionThatIsSavedAfterAllCanBeReportedLost` in `internal/protocol/repair`.

@@ -1,6 +1,6 @@
 # repair-32: Two liars could hide the loss of a revision that was held back and then saved after all
 
-Status: fixed.
+Status: fixed. [Certificates](../certificates.md) have since replaced lateness, and the tests of its promises have gone with it.
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write that has been overtaken can end as unknown if its bytes reach a member long after its proof. A member makes no promise in the first quarter of a handover's wait, which is nearly four minutes with the public timers. Each acknowledgement looks up one note. A block's newest revision is always acknowledged, or conditional writes could never follow it.
 
-**Test.** `TestAWriterWhomTheMembersHavePromisedNotToAcknowledgeIsToldThatItsOutcomeIsUnknown`, `TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss`, `TestAMemberThatHasSaidThatARevisionWasLateDoesNotAcknowledgeIt` and `TestNewcomersThatHaveAcknowledgedARevisionDoNotBelieveThatItWasNeverSaved` in `internal/protocol/repair`, and `TestAMemberKeepsButDoesNotAcknowledgeWhatItHasPromisedNotTo` in `internal/protocol/cohort`.
+**Test.** `TestAWriterThatComesBackSavesWhatWasReportedAsUnbacked`, `TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss` and `TestNewcomersThatHaveAcknowledgedARevisionDoNotBelieveThatItWasNeverSaved` in `internal/protocol/repair`.

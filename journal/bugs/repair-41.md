@@ -1,6 +1,6 @@
 # repair-41: A failed read of the index freed a member from its promise not to acknowledge
 
-Status: fixed.
+Status: fixed. [Certificates](../certificates.md) have since replaced lateness, and the tests of its promises have gone with it.
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAFailedReadDoesNotFreeAMemberFromItsPromise` in `internal/protocol/repair`.
+**Test.** `TestAFailedReadDoesNotMakeASavedRevisionUnbacked` in `internal/protocol/repair`.

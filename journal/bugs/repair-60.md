@@ -1,6 +1,6 @@
 # repair-60: After more than f faults in a cohort, a proof that was held back can pass for a loss
 
-Status: open. The fix of [repair-20](repair-20.md) does not reach these cases, and four more have been built and were not kept: signed acknowledgements, keeping a proposal until it is inherited, the same with a bound, and certificates of abandonment. [repair-141](repair-141.md) has narrowed one case. With more than f faults no fix is possible that hides no real loss. For the cases with only two liars a fix is possible: certificates of abandonment closed them in a trial, but need a new wire version, and hide a real loss that is reported today. To finish those is the one thing left to try.
+Status: fixed, by [certificates](../certificates.md) and a second kind of finding. The fix of [repair-20](repair-20.md) did not reach these cases, and four earlier attempts were not kept.
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
@@ -8,13 +8,13 @@ Status: open. The fix of [repair-20](repair-20.md) does not reach these cases, a
 
 **Cause.** A member inherits only what more than f members of this term or the last have, and here two have it. To go by fewer would let the liars fill every disk. To go by one member while the quota has room would not do, since the writer can spend its quota.
 
-**Fix.** None.
+**Fix.** Members sign their acknowledgements, and keep t of them as a certificate. Missing bytes are a `loss` only if the revision is backed, and are otherwise `unbacked`, which makes the verdict `degraded`. The earlier attempts below all looked for a rule that chooses between a loss and silence, and there is none.
 
-*No rule can tell the first case from a loss.* A test plays it twice with a real writer, whom only the five voters hear. Once the writer holds the proof back. Once it is told that the revision is saved, and the disks of the three honest voters then go back to when they had voted. From there on the two histories have the same messages, byte for byte. The return of the disks undoes whatever further rounds a write might have, so this holds for any protocol in which t members can save a write. Whatever spares the first history its report hides the loss in the second. That loss takes five faults, and those five could also have hidden it by showing no proof at all; but we report it today, and prefer a false alarm to silence. For a lost term, and for bytes that have been dropped already, the two histories are in repair-20. An independent review agrees, for a protocol in which neither the writer nor the stewards are asked afterwards. It has also run the next trial again, and got the same results for new terms.
+*No rule can tell the first case from a loss.* A test plays it twice with a real writer, whom only the five voters hear. Once the writer holds the proof back. Once it is told that the revision is saved, and the disks of the three honest voters then go back to when they had voted. From there on the two histories have the same messages, byte for byte. The return of the disks undoes whatever further rounds a write might have, so this holds for any protocol in which t members can save a write. Whatever spares the first history its report hides the loss in the second. That loss takes five faults, and those five could also have hidden it by showing no proof at all; we reported it as a loss, and now report both histories as unbacked. For a lost term, and for bytes that have been dropped already, the two histories are in repair-20. An independent review agrees, for a protocol in which neither the writer nor the stewards are asked afterwards. It has also run the next trial again, and got the same results for new terms.
 
 *Signed acknowledgements were built as a trial.* Members signed their acknowledgements, and a write was saved only once t members had stored t of them as a certificate, in a third round. A member that lacked bytes asked members and former holders for the certificate, and reported a loss only if it had one. The simulator found no violation in 100 seeds. These were the results.
 
-| history | reported today | with certificates |
+| history | reported before | with certificates |
 |---|---|---|
 | never saved: each of the three cases in the marked tests | falsely | no |
 | never saved, in a term from before the change | falsely | falsely, since those terms' losses have no certificate either |
@@ -32,7 +32,7 @@ In the last, the writer was never told that the revision was saved, but readers 
 
 *Certificates of abandonment were built as a trial.* Before a former voter dropped a proposal that t members did not have, it asked each for a signed promise never to acknowledge it. A member gave one if it had taken over without the proof, and had a later revision or proposal. The voter had t members store t promises as a certificate, which each later member copied as it took over. A member that had a certificate, and had never had the bytes, reported no loss. The trial ran among real stores and messages in the tests of repair, and not in the simulator or the real handover.
 
-| history | reported today | with certificates |
+| history | reported before | with certificates |
 |---|---|---|
 | never saved, and the members are full | falsely | no |
 | the same, beneath a proposal with no proof | falsely | no |
@@ -51,8 +51,6 @@ So they do cure the cases with two liars and no other fault, and cannot cure the
 - A member cannot tell a proposal that it has missed from one that is made up. A stranger's 693 requests for promises used up the reserve of a small full store, which could then not take over a term. Asking for the writer's signature would still leave that to a malicious writer, so promises need a bound, and that writer could spend it first.
 - Releases were slower, and two tests of their timing failed.
 
-**Cost.** None.
+**Cost.** See [the decision](../certificates.md#cost). A proof from a term of `7df0df12` can still pass for a loss in these ways, since real losses from those terms have no certificate either.
 
-**Test.** `TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed` and `TestAProofOfWhatWasNeverSavedIsNoLossThoughNobodyCouldInheritIt` in `internal/protocol/repair`, marked as expected to fail. `TestAHeldBackProofCannotBeToldFromALossOnceAllItsVotersHaveFailed` plays the two histories.
-
-**Meanwhile.** Where three members of one cohort have lied or failed at once, or two lie while the rest are full or are replaced very quickly, a writer with a changed program can make the verdict `damaged` over a revision that was never saved; the finding names the collection, and its owner can prune the revision or the stewards can acknowledge it.
+**Test.** `TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed` and `TestAProofOfWhatWasNeverSavedIsNoLossThoughNobodyCouldInheritIt` in `internal/protocol/repair`. `TestAHeldBackProofCannotBeToldFromALossOnceAllItsVotersHaveFailed` plays the two histories.

@@ -20,7 +20,7 @@ func TestAMemberVouchesOnlyForBytesThatItHasJustHashed(t *testing.T) {
 	peers[1].disk.Corrupt(saved.bytes[90_000:90_100]) // far from the leaf that is asked for
 	wrong := append([]byte{}, saved.bytes...)
 	wrong[90_000]++
-	peers[2].give(revision{saved.proof, wrong}) // so that the store's own checksum holds
+	peers[2].give(revision{proof: saved.proof, bytes: wrong}) // so that the store's own checksum holds
 
 	if !piece.SampleMatches(peers[0].sample(saved), &saved.proof.Proposal, 3) {
 		t.Error("the sample of a sound copy does not match")
