@@ -135,4 +135,5 @@ func (r *noteRecord) apply(s *Store, at seglog.Place) {
 		s.readLost(value)
 	}
 	s.readAside(r.key, value)
+	s.applyHalfPruned(r.key, value)
 }
