@@ -38,6 +38,8 @@ On disk a certificate takes about 420 bytes at each member. One that is made in 
 
 The first build sent the certificate by datagram, though servers took only three kinds of write that way, and disowned the sender. The simulator has no transport and passed. The benchmark stalled at once.
 
+The job that makes certificates first looked only at new revisions, and at all of them after a start. Seed 7100558 of the simulator left a member without one for good. Two ways lead there: a certificate that is found damaged is dropped, and a copy is passed over while it is a stray. The job now goes through the store again after either.
+
 ## What is left
 
 - A certificate in a store proves nothing until it is checked. Whatever is to rely on one must use `isCertified`.

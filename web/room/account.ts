@@ -30,7 +30,8 @@ export const signatures = (proven: Proven) =>
   tick(`${proven.granted ? "A writer appointed by the collection’s owner" : "The collection’s owner"} signed revision ${formatRevision(proven.revision)}, and so did ${genesis.threshold} of the ${genesis.cohortSize} peers that the network chose to keep it.`);
 
 export const unanchored = (proven: Proven) =>
-  proven.verdict === "unanchored" &&
+  proven.verdict === "undated" ? caution("The proof is not yet dated.", "Its signatures are right, but it has no stamp to show that they were made while the signers held office. A new revision gets one within minutes, so look again later. If it never does, the writer and former keepers could have made it up.")
+  : proven.verdict === "unanchored" &&
   caution("The proof is unanchored.", "Its signatures are right, but nothing shows that they were made while the signers held office. The writer and former keepers could have made it up since.");
 
 /** doubts are what the reader should know before relying on a revision, though it has passed the checks. */

@@ -174,6 +174,26 @@ func TestMembersMakeTheCertificateThatAWriterHasNotSent(t *testing.T) {
 	}
 }
 
+func TestAMemberReplacesACertificateThatIsDamagedOrThatItLackedWithoutASeat(t *testing.T) {
+	w, peers := newWorld(t)
+	r, p := w.commit("atlas", 1, 100, peers...), peers[0]
+	w.run(time.Minute, certify)
+	if p.disk.Corrupt(r.cert.Acks.Signatures[0][:]); p.isCertified(r.ref()) {
+		t.Fatal("it is not damaged")
+	}
+	if w.run(time.Minute, certify); !p.isCertified(r.ref()) {
+		t.Error("the damaged one is not replaced")
+	}
+	stray := w.commit("almanac", 1, 100, peers[1:]...)
+	p.knows = new(wire.Route)
+	must(p.Accept(stray.proof, stray.bytes))
+	w.run(time.Minute, certify)
+	p.knows = nil
+	if w.run(time.Minute, certify); !p.isCertified(stray.ref()) {
+		t.Error("it has none for what it had as a stray")
+	}
+}
+
 func TestOnlyWhoeverBroughtTheProofCanHaveACertificateStoredUnchecked(t *testing.T) {
 	w, peers := newWorld(t)
 	writer, stranger, p := proof.Key{1}, proof.Key{2}, peers[0]

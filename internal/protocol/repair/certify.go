@@ -35,7 +35,7 @@ type wish struct {
 type certifier struct {
 	mu      sync.Mutex
 	fresh   []wish // that have come, or got their bytes, since the job last looked
-	spilled bool   // some revision has found no room in a list
+	spilled bool   // some revision may lack a certificate, and is in no list
 	retryAt time.Time
 	bell    rpc.Signal
 
@@ -48,6 +48,10 @@ type certifier struct {
 
 	scanned   bool      // the job has been through the store since it started, or since something was spilled
 	scannedTo proof.Ref // if not
+
+	// How things stood at the last look.
+	seats  []*wire.Route
+	losses uint64
 }
 
 // wantCertificate has the Certify job look at a revision soon.
@@ -76,6 +80,18 @@ func (c *certifier) add(list []wish, w wish) []wish {
 		return list
 	}
 	return append(list, w)
+}
+
+// notice has the job go through the store again if that has lost a certificate, or if the peer has a new seat, in which it may have had copies as strays.
+func (c *certifier) notice(seats []*wire.Route, losses uint64) {
+	isNew := func(route *wire.Route) bool {
+		return !slices.ContainsFunc(c.seats, func(old *wire.Route) bool { return old.Charter.Prefix.Covers(route.Charter.Prefix) })
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	begun := c.scanned || !c.scannedTo.IsZero()
+	c.spilled = c.spilled || begun && (losses != c.losses || slices.ContainsFunc(seats, isNew))
+	c.seats, c.losses = seats, losses
 }
 
 // advance makes due whatever has waited long enough, and returns how long it is until something else has.
@@ -110,6 +126,7 @@ func (c *certifier) advance(now time.Time, longest time.Duration) (wait time.Dur
 func (r *Repairer) Certify(link rpc.Link) (time.Duration, error) {
 	c, start := &r.certifier, r.cfg.Now()
 	wait, routes := r.genesis.Timing.Reconcile.Std(), r.cfg.Seats.Routes()
+	c.notice(routes, r.cfg.Store.CertificateLosses())
 	if len(routes) == 0 {
 		return wait, nil
 	}

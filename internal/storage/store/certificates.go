@@ -89,10 +89,19 @@ func (src source) certificate() (*proof.Certificate, error) {
 func (s *Store) certificateOrDrop(ref proof.Ref) (*proof.Certificate, error) {
 	c, err := s.certificateSource(ref).certificate()
 	if errors.Is(err, ErrCorrupt) {
-		s.change(func() { s.setCertificate(ref, seglog.Extent{}) })
+		s.dropCertificate(ref)
 	}
 	return c, err
 }
+
+func (s *Store) dropCertificate(ref proof.Ref) {
+	if s.change(func() { s.setCertificate(ref, seglog.Extent{}) }); s.revision(ref).exists() {
+		s.spoiledCertificates.Add(1)
+	}
+}
+
+// CertificateLosses rises whenever the running store may have lost the certificate of a revision that it still has.
+func (s *Store) CertificateLosses() uint64 { return s.spoiledCertificates.Load() + s.recoveries.Load() }
 
 // moveCertificate writes a certificate again for compaction. It drops one that cannot be read, rather
 // than keep a segment for it, and one that a rebuild of the index has brought back without its revision.
@@ -104,7 +113,7 @@ func (s *Store) moveCertificate(ref proof.Ref) error {
 	if errors.Is(err, ErrUnreadable) && !s.log.Answers() {
 		return err // the whole disk is failing its reads, which may pass
 	}
-	s.change(func() { s.setCertificate(ref, seglog.Extent{}) })
+	s.dropCertificate(ref)
 	return nil
 }
 

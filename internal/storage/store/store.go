@@ -102,6 +102,9 @@ func (e Entry) outranks(o Entry) bool {
 	if e.Unanchored != o.Unanchored {
 		return o.Unanchored
 	}
+	if e.Stamped != o.Stamped {
+		return e.Stamped
+	}
 	return e.Hash.Compare(o.Hash) < 0
 }
 
@@ -129,21 +132,22 @@ type Usage struct {
 // A Store is safe for concurrent use. A change is visible at once, and durable
 // after [Store.Sync]. Where a method takes a limit, zero means none.
 type Store struct {
-	medium     Medium
-	logger     *slog.Logger
-	maxBytes   int64
-	id         atomic.Pointer[proof.StoreID]
-	savedID    atomic.Pointer[proof.StoreID]
-	roomy      atomic.Bool // any block would be taken, as of the last write
-	unwritable atomic.Bool
-	recoveries atomic.Uint64
-	saving     atomic.Bool                // a checkpoint has been started in the background
-	marked     atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
-	full       atomic.Bool                // as Full last found it
-	losses     atomic.Uint64              // records found damaged since it was opened
-	onLoss     atomic.Pointer[func(proof.Ref)]
-	damaged    *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
-	kept       atomic.Pointer[func() []proof.Prefix]      // see KeepProposals
+	medium              Medium
+	logger              *slog.Logger
+	maxBytes            int64
+	id                  atomic.Pointer[proof.StoreID]
+	savedID             atomic.Pointer[proof.StoreID]
+	roomy               atomic.Bool // any block would be taken, as of the last write
+	unwritable          atomic.Bool
+	recoveries          atomic.Uint64
+	spoiledCertificates atomic.Uint64
+	saving              atomic.Bool                // a checkpoint has been started in the background
+	marked              atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
+	full                atomic.Bool                // as Full last found it
+	losses              atomic.Uint64              // records found damaged since it was opened
+	onLoss              atomic.Pointer[func(proof.Ref)]
+	damaged             *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
+	kept                atomic.Pointer[func() []proof.Prefix]      // see KeepProposals
 
 	// Locks are taken in this order. What mu guards is changed only with writing
 	// held too, so either is enough for reading it, and readers never wait for
