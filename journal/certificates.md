@@ -30,7 +30,16 @@ The earlier trial lost three real losses. Two are now reported as losses: the wr
 
 ## Cost
 
-COST
+A small write takes about 11% more processor time. These are alternate runs of `lanternlab bench --ops put --sizes 4096 --duration 3s`, on four cores of a machine whose other cores were busy. Large writes were not measured.
+
+| | CPU ms for each write | writes a second |
+|---|---|---|
+| without certificates | 5.66, 5.45, 5.32, 5.42 | 677, 715, 734, 697 |
+| with them | 5.91, 6.60, 5.66, 6.05 | 652, 588, 689, 648 |
+
+A first version sent every certificate by datagram, even from a writer so busy that its rounds went by stream. In two noisier pairs it took 8.20 and 6.95 ms against 5.21 and 5.99.
+In its profile, signing took 2.4% of the peers' time, and taking in the certificate 6.5%. Of that, about half was looking in the index for an earlier one, and a quarter was checking those that came before the member had noted who brought the proof, or had the bytes.
+A certificate could also ride on the writer's next request to the same member, and its place could be in the revision's row. Neither was built.
 
 On disk a certificate takes about 420 bytes at each member. One that is made in a later term has that term's charter too, and takes about 1.3 KB. Both are calculated from the format. No sync was added to a write. A command waits up to 150 ms at its exit for the members' answers, as it did for the slowest acknowledgements.
 
@@ -38,7 +47,7 @@ On disk a certificate takes about 420 bytes at each member. One that is made in 
 
 The first build sent the certificate by datagram, though servers took only three kinds of write that way, and disowned the sender. The simulator has no transport and passed. The benchmark stalled at once.
 
-The job that makes certificates first looked only at new revisions, and at all of them after a start. Seed 7100558 of the simulator left a member without one for good. Two ways lead there: a certificate that is found damaged is dropped, and a copy is passed over while it is a stray. The job now goes through the store again after either.
+The job that makes certificates first looked only at new revisions, and at all of them after a start. Seed 7100558 of the simulator left a member without one for good. We found two ways to that by reading, and each has a test: a certificate that is found damaged is dropped, and a copy is passed over while it is a stray. The job now goes through the store again after either.
 
 ## What is left
 
