@@ -139,6 +139,7 @@ func (im *image) Code(c *codec.Coder) {
 // What it adds to peers or cohorts is coded here too, by a loop over im.roll or im.seated.
 func (im *image) codeLevel5(c *codec.Coder) {
 	im.codeHorizons(c)
+	im.spills.Code(c)
 }
 
 // index rebuilds what a snapshot leaves out.
