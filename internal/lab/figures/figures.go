@@ -177,6 +177,7 @@ type Part struct {
 	Flooded           uint64
 	RouteBytes        int64             // the most that one cold or routeless reader downloaded to find its way
 	Errors            map[string]uint64 // of calls, by message
+	Unread            []Unread
 
 	// Violations counts those on blocks outside the history's sample that one
 	// machine can see by itself: unproven, below a floor, or lost.
@@ -237,6 +238,7 @@ func (p *Part) Merge(o *Part) error {
 	p.RouteBytes = max(p.RouteBytes, o.RouteBytes)
 	p.Violations += o.Violations
 	p.Failures = append(p.Failures, o.Failures...)
+	p.Unread = append(p.Unread, o.Unread...)
 	for message, count := range o.Errors {
 		p.CountError(message, count)
 	}

@@ -52,6 +52,7 @@ type Result struct {
 	MaxPSS        float64           `json:"peer_pss_max_mib"`
 	Gauges        map[string]Spread `json:"gauges"`
 
+	Unread  []Unread          `json:"unread,omitempty"`
 	Errors  map[string]uint64 `json:"errors,omitempty"`
 	Check   *check.Result     `json:"check"`
 	History string            `json:"history"`
@@ -72,7 +73,7 @@ func NewResult(p *Part, h *history.History, verdict *check.Result) *Result {
 		Setup: p.Setup, Clients: p.Clients, Networks: p.Networks, Seconds: p.Seconds,
 		Violations: verdict.Count() + p.Violations, FaultsFired: p.FaultsFired, Failures: append([]string{}, p.Failures...),
 		Flooded: p.Flooded, Repair: p.Repair, SettleSeconds: p.SettleSeconds, CPU: p.CPU, Errors: p.Errors, Check: verdict,
-		Gauges: p.Gauges.spreads(), RouteBytes: p.RouteBytes, WANLateness: p.WANLateness.Summary(),
+		Gauges: p.Gauges.spreads(), RouteBytes: p.RouteBytes, Unread: p.Unread, WANLateness: p.WANLateness.Summary(),
 	}
 	if h.SampleOneIn > 1 {
 		r.setCalls(&p.Calls)
@@ -141,6 +142,7 @@ func (r *Result) Print(w io.Writer) {
 	for _, message := range commonest[:min(len(commonest), 5)] {
 		fmt.Fprintf(w, "error        %d × %s\n", r.Errors[message], message)
 	}
+	printUnread(w, r.Unread)
 	fmt.Fprintln(w)
 	r.Check.Print(w)
 	fmt.Fprintf(w, "\nhistory: %s\n", r.History)

@@ -53,8 +53,8 @@ func (d *Driver) Warm(ctx context.Context, names iter.Seq[string], workers int) 
 }
 
 // ReadBack has a new reader, with the given number, fetch saved revisions.
-// A refusal only says "not now", so it asks again until the time given.
-func (d *Driver) ReadBack(ctx context.Context, network *client.Network, number uint32, saved iter.Seq2[string, proof.Revision], workers int, until time.Time) {
+// A refusal only says "not now", so it asks again until the time given. It returns the reads that failed.
+func (d *Driver) ReadBack(ctx context.Context, network *client.Network, number uint32, saved iter.Seq2[string, proof.Revision], workers int, until time.Time) (failed []*Result) {
 	type job struct {
 		name     string
 		revision proof.Revision
@@ -63,6 +63,7 @@ func (d *Driver) ReadBack(ctx context.Context, network *client.Network, number u
 		saved(func(name string, revision proof.Revision) bool { return yield(job{name, revision}) })
 	}
 	reader := d.newUser(network)
+	var mu sync.Mutex
 	parallel(ctx, jobs, workers, func(j job) {
 		for {
 			r, _ := d.begin(Op{Due: time.Since(d.Origin), Client: number, Name: j.name})
@@ -71,12 +72,17 @@ func (d *Driver) ReadBack(ctx context.Context, network *client.Network, number u
 			d.read(call, reader, r, client.GetOptions{Revision: j.revision})
 			cancel()
 			if r.Outcome != history.Refused || time.Now().After(until) || ctx.Err() != nil {
-				d.Report(r)
+				if d.Report(r); !r.Verified {
+					mu.Lock()
+					defer mu.Unlock()
+					failed = append(failed, r)
+				}
 				return
 			}
 			time.Sleep(retryPause)
 		}
 	})
+	return failed
 }
 
 // parallel calls f on every item, from so many goroutines.

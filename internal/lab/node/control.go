@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -90,6 +91,16 @@ func (s *service) Revisions(block proof.BlockID, entries *[]store.Entry) error {
 func (s *service) Bytes(ref proof.Ref, data *[]byte) error {
 	return s.h.inStore(func(st *store.Store) (err error) {
 		*data, err = st.Bytes(ref)
+		return err
+	})
+}
+
+func (s *service) Proof(ref proof.Ref, encoded *[]byte) error {
+	return s.h.inStore(func(st *store.Store) error {
+		p, err := st.Proof(ref)
+		if err == nil {
+			*encoded = codec.Encode(p)
+		}
 		return err
 	})
 }
@@ -180,6 +191,16 @@ func (c *Control) Revisions(ctx context.Context, block proof.BlockID) ([]store.E
 // Bytes reads a revision from the peer's disk.
 func (c *Control) Bytes(ctx context.Context, ref proof.Ref) ([]byte, error) {
 	return call[[]byte](ctx, c, "Bytes", ref)
+}
+
+// Proof reads a revision's proof from the peer's disk. It is not verified.
+func (c *Control) Proof(ctx context.Context, ref proof.Ref) (*proof.Proof, error) {
+	encoded, err := call[[]byte](ctx, c, "Proof", ref)
+	if err != nil {
+		return nil, err
+	}
+	p := new(proof.Proof)
+	return p, codec.Decode(encoded, p)
 }
 
 // StartProfile has the node write a CPU profile to path, until StopProfile.

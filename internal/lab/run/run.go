@@ -379,18 +379,6 @@ func latelyEvicted(s *scenario.Scenario, start, now time.Time, evictions []recor
 	return late
 }
 
-func (r *runner) readBack(ctx context.Context) {
-	r.Log.Info("reading every saved revision")
-	network, err := r.bed.Dial()
-	if err != nil {
-		r.fail("no new reader: %v", err)
-		return
-	}
-	const firstNewReader = 1 << 31 // above the numbers in any trace
-	defer r.gaugeRate("read_back_per_s")()
-	r.driver.ReadBack(ctx, network, firstNewReader+uint32(r.Fleet.I), r.settled, r.workers/2, time.Now().Add(r.Scenario.Settle))
-}
-
 func (r *runner) progress() {
 	repair, _ := r.census.Repair()
 	r.Log.Info("progress", "calls", r.recorder.calls.Load(), "misses", r.recorder.misses.Load(), "copies_unseen", repair.Left)

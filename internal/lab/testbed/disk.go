@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -25,6 +26,30 @@ func (n *Node) Holds(ctx context.Context, block proof.BlockID, revision proof.Re
 	}
 	entries, _ := control.Revisions(ctx, block)
 	return slices.ContainsFunc(entries, func(e store.Entry) bool { return e.Revision == revision && e.Held })
+}
+
+// HoldsWhole is like Holds, but does not take the word of the store's index. It reads
+// the proof and the bytes from the disk, verifies the one, and hashes the other.
+func (n *Node) HoldsWhole(ctx context.Context, v *proof.Verifier, block proof.BlockID, revision proof.Revision) bool {
+	control, err := n.Control()
+	if err != nil {
+		return false
+	}
+	entries, _ := control.Revisions(ctx, block)
+	return slices.ContainsFunc(entries, func(e store.Entry) bool {
+		if e.Revision != revision {
+			return false
+		}
+		p, err := control.Proof(ctx, e.Ref)
+		if err != nil {
+			return false
+		}
+		if verified, err := v.Verify(p, proof.At(time.Now())); err != nil || verified.Ref() != e.Ref {
+			return false
+		}
+		data, err := control.Bytes(ctx, e.Ref)
+		return err == nil && p.Proposal.CheckContent(data) == nil
+	})
 }
 
 // Harmed reports whether the lab has ever wiped, rolled back or damaged the peer's store.
