@@ -52,6 +52,7 @@ type call struct {
 	turn  *flow.Turn
 
 	missed atomic.Bool // some node could not be reached
+	moving atomic.Bool // it has been waiting for bytes that moved
 
 	mu       sync.Mutex
 	deadline flow.Deadline
@@ -115,6 +116,7 @@ func (c *call) progress(since time.Time, bytes int) {
 	c.network.line.Moved(since, now)
 	if c.limit != nil && now.Sub(since) >= leastProgress {
 		c.limit.Moved(now)
+		c.moving.Store(true)
 	}
 	if c.moved != nil && bytes > 0 {
 		c.moved(bytes)
@@ -148,7 +150,8 @@ func (c *call) patient() bool { return c.watchdog != nil }
 // await returns when the call may run under a limit. From then on moved, which may be nil, is told of its bytes.
 func (c *call) await(limit *flow.Limit, cost int, moved func(bytes int)) error {
 	admitted := make(chan struct{})
-	turn, queued, err := limit.Enter(time.Now(), cost, c.patient(), func() { close(admitted) })
+	deadline, _ := c.ctx.Deadline()
+	turn, queued, err := limit.Enter(time.Now(), cost, deadline, func() { close(admitted) })
 	if err != nil {
 		c.network.setbacks.Count(flow.Overloaded)
 		return errOverloaded
@@ -193,6 +196,8 @@ func (c *call) end(size int, err error) {
 		ending = flow.Busy
 	case err == nil, errors.Is(err, ErrAbsent), errors.Is(err, ErrConflict):
 		ending = flow.Answered
+	case c.limit == c.network.reads && c.moving.Load() && errors.Is(c.ctx.Err(), context.DeadlineExceeded):
+		ending = flow.CutShort
 	}
 	c.limit.Leave(now, c.turn, size, ending)
 }

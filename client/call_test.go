@@ -95,7 +95,7 @@ func TestWritesGiveWayWhileReadsQueueButNeverStop(t *testing.T) {
 				c.end(4096, nil)
 			}
 			for ; ; running++ {
-				turn, queued, _ := n.writes.Enter(time.Now(), small, false, func() {})
+				turn, queued, _ := n.writes.Enter(time.Now(), small, time.Now().Add(time.Hour), func() {})
 				defer n.writes.Leave(time.Now(), turn, 0, flow.Unanswered)
 				if queued {
 					return running
@@ -103,8 +103,8 @@ func TestWritesGiveWayWhileReadsQueueButNeverStop(t *testing.T) {
 			}
 		}
 		var last *flow.Turn
-		for range flow.ReadLimit.Light + 1 {
-			last, _, _ = n.reads.Enter(time.Now(), 1, false, func() {})
+		for queued := false; !queued; {
+			last, queued, _ = n.reads.Enter(time.Now(), 1, time.Now().Add(time.Hour), func() {})
 		}
 		time.Sleep(50 * time.Millisecond)
 		if running := settle(); running != flow.WriteLimit.Least/small {

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"container/list"
 	"errors"
+	"math"
 	"math/bits"
 	"sync"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 )
 
 const (
@@ -31,6 +35,9 @@ const (
 	fewCalls, patientCalls = 128, 1024
 	// maxQueue bounds memory.
 	maxQueue = 8192
+
+	// The size of recent calls is a mean over about sizeMemory of them, which is as many as a new client's first reads.
+	sizeMemory = 16
 )
 
 // ErrOverloaded is the refusal of a Limit.
@@ -42,12 +49,16 @@ type LimitConfig struct {
 	Least, First, Light, Most int
 	// Prompt is how long a call can take without being late, however quick others have been.
 	Prompt time.Duration
+	// UnitBytes, if set, is for calls whose sizes are not known beforehand. When one begins, its cost is multiplied by the
+	// size of recent calls in that unit, or by one if that is less. Until calls have ended, they are taken to be of the largest size.
+	UnitBytes int
 }
 
 // A client has these two limits.
 var (
-	// A read costs one, since its size is not known beforehand. The transport's window paces its bytes.
-	ReadLimit = LimitConfig{Least: 4, First: 256, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond}
+	// A read costs the pieces that it is expected to bring. Light is then 16 MiB, which is about four times what the transport's socket holds.
+	// Beyond that it grows only while reads are no slower, or they would share those until all ran out of time. See journal/many-reads.md.
+	ReadLimit = LimitConfig{Least: 4, First: 256, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond, UnitBytes: wire.PieceBytes}
 	// A write costs the bytes that it sends. First is four seconds of the slowest line, and Light is 64 small writes.
 	// Each waits twice for its members' disks, so it is prompt for longer than a read.
 	WriteLimit = LimitConfig{Least: 256 << 10, First: 512 << 10, Light: 4 << 20, Most: 1 << 30, Prompt: 500 * time.Millisecond}
@@ -59,6 +70,9 @@ var (
 // ends Busy. Late means half as slow again as calls of that size are under a light load, so
 // distance is not taken for load. It also means slower than slowCall, which on a slow line
 // leaves about as much in flight as the line carries in that time, and at least one call.
+//
+// Calls begin in the order in which they came, but for those that have too little time left to end. Those go
+// last, or once the wait had grown as long as the callers' timeout, every call would begin only to be cut short.
 //
 // A stall and an overload both begin with a queue. Once calls succeed again, a stall's queue shrinks.
 // So a Limit refuses only when its queue has had time to shrink and has grown, and then it refuses at once.
@@ -77,6 +91,7 @@ type Limit struct {
 	unloaded [bits.UintSize/2 + 1]time.Duration // the time that calls take under a light load, by sizeClass
 	heavyAt  time.Time                          // when a call last began under a load that was not light
 	usual    time.Duration                      // and that they take now
+	size     float64                            // of recent calls, in bytes
 
 	backlog      int // the most calls that were in progress when the backlog was judged; zero if there is none
 	judgeAt      time.Time
@@ -85,16 +100,19 @@ type Limit struct {
 }
 
 // NewLimit returns a limit that has seen no call yet.
-func NewLimit(c LimitConfig) *Limit { return &Limit{config: c, limit: float64(c.First)} }
+func NewLimit(c LimitConfig) *Limit {
+	return &Limit{config: c, limit: float64(c.First), size: proof.MaxBlockBytes}
+}
 
 // A Turn is one call's passage through a Limit.
 type Turn struct {
-	cost    float64
-	admit   func()
-	in      *list.List // the queue, the running calls, or nil if it is stalled or over
-	element *list.Element
-	since   time.Time     // when it began to queue, and then to run
-	sending time.Duration // how long it used the caller's line, if that is known to be less than its whole time
+	cost     float64
+	deadline time.Time // zero if it has none
+	admit    func()
+	in       *list.List // the queue, the running calls, or nil if it is stalled or over
+	element  *list.Element
+	since    time.Time     // when it began to queue, and then to run
+	sending  time.Duration // how long it used the caller's line, if that is known to be less than its whole time
 }
 
 // An Ending is what the end of a call says about the load.
@@ -104,22 +122,23 @@ const (
 	Unanswered Ending = iota // nothing
 	Answered                 // as much as its time does
 	Busy                     // that there is too much, as a write says while reads are held up
+	CutShort                 // that it needed longer than it had: its time ran out while it was waiting for bytes that moved
 )
 
 // Enter gives a call its turn, which it must Leave. If the call has to queue, admit is called
-// when it may run. That must not block, nor use the limit. A patient call is one that has no deadline.
-func (l *Limit) Enter(now time.Time, cost int, patient bool, admit func()) (t *Turn, queued bool, _ error) {
+// when it may run. That must not block, nor use the limit. The deadline is zero if the call has none.
+func (l *Limit) Enter(now time.Time, cost int, deadline time.Time, admit func()) (t *Turn, queued bool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.admit(now)
-	t = &Turn{cost: float64(cost), admit: admit, since: now}
+	t = &Turn{cost: float64(cost), deadline: deadline, admit: admit, since: now}
 	switch {
 	case l.queue.Len() == 0 && l.hasRoom(now, t):
 		l.run(now, t)
 		return t, false, nil
 	case l.queue.Len() >= maxQueue:
 		return nil, false, ErrOverloaded
-	case patient && l.calls() < patientCalls:
+	case deadline.IsZero() && l.calls() < patientCalls:
 	case now.Before(l.overloadEnds) && l.calls() > fewCalls &&
 		l.usual*time.Duration(l.queue.Len()) > shortWait*time.Duration(l.running.Len()):
 		l.overloadEnds = now.Add(backlogGrace)
@@ -158,6 +177,9 @@ func (l *Limit) Poll(now time.Time) (aliveAt time.Time) {
 func (l *Limit) Leave(now time.Time, t *Turn, size int, ending Ending) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if ending == CutShort && (t.in != &l.running || now.Sub(t.since) <= slowCall) {
+		ending = Unanswered // it had too little time to show anything
+	}
 	if t.in != &l.queue && ending != Unanswered && now.Sub(later(l.aliveAt, t.since)) >= backlogWait {
 		l.recoveredAt = now.Add(stallGrace) // a stall ends here, though a few calls may have ended during it
 	}
@@ -191,6 +213,12 @@ func (l *Limit) adapt(t *Turn, took time.Duration, size int, ending Ending) {
 		return
 	}
 	l.usual += (took - l.usual) / 16
+	if ending == CutShort {
+		l.size += (proof.MaxBlockBytes - l.size) / sizeMemory
+		l.shrink(t.cost/2, l.least())
+		return
+	}
+	l.size += (float64(size) - l.size) / sizeMemory
 	whole := took
 	took = cmp.Or(t.sending, took)
 	unloaded := &l.unloaded[sizeClass(size)]
@@ -202,19 +230,24 @@ func (l *Limit) adapt(t *Turn, took time.Duration, size int, ending Ending) {
 	c := l.config
 	onTime := max(*unloaded*3/2, c.Prompt)
 	early := min(float64(min(onTime, slowCall))/float64(max(took, 1))-1, 1) // negative if it was late
+	// A call counts for what it has turned out to cost, or the small ones, which are on time, would outvote the large.
+	cost := t.cost
+	if c.UnitBytes > 0 {
+		cost = l.units(float64(size))
+	}
 	switch {
 	case ending == Busy:
-		l.shrink(t.cost/2, c.Least)
+		l.shrink(cost/2, l.least())
 	case took > slowCall:
-		l.shrink(-early*t.cost, c.Least)
+		l.shrink(-early*cost, l.least())
 	case l.limit < float64(c.Light):
-		l.limit = min(l.limit+t.cost, float64(c.Light))
+		l.limit = min(l.limit+cost, float64(c.Light))
 	case whole > slowCall: // the cohorts are slow, but perhaps only some of them
-		l.shrink(t.cost/2, c.Light)
+		l.shrink(cost/2, c.Light)
 	case early < 0:
-		l.shrink(-early*t.cost, c.Light)
+		l.shrink(-early*cost, c.Light)
 	case 2*l.load >= l.limit || l.queue.Len() > 0:
-		l.limit = min(l.limit+early*t.cost, float64(c.Most))
+		l.limit = min(l.limit+early*cost, float64(c.Most))
 	}
 }
 
@@ -222,32 +255,58 @@ func (l *Limit) shrink(by float64, floor int) {
 	l.limit = max(l.limit-by, min(l.limit, float64(floor)))
 }
 
+// scale returns the factor by which the cost of a call that begins now is multiplied.
+func (l *Limit) scale() float64 {
+	if l.config.UnitBytes == 0 {
+		return 1
+	}
+	return l.units(l.size)
+}
+
+func (l *Limit) units(bytes float64) float64 { return max(bytes/float64(l.config.UnitBytes), 1) }
+
+// least returns the lowest that the limit may go, which leaves room for as many calls whatever their size.
+func (l *Limit) least() int { return int(math.Ceil(float64(l.config.Least) * l.scale())) }
+
 // sizeClass is the same for sizes within a factor of four.
 func sizeClass(bytes int) int { return bits.Len(uint(bytes)) / 2 }
 
 // admit starts as many from the queue as there is room for.
 func (l *Limit) admit(now time.Time) {
-	for t := oldest(&l.queue); t != nil && l.hasRoom(now, t); t = oldest(&l.queue) {
+	for t := l.next(now); t != nil && l.hasRoom(now, t); t = l.next(now) {
 		l.run(now, t)
 		t.admit()
 	}
 }
 
+// next returns the oldest call in the queue that has time enough to end, or else the newest, or nil.
+// Time enough is twice what is usual, since large calls take about so much longer than the mean.
+func (l *Limit) next(now time.Time) (t *Turn) {
+	endsAt := now.Add(2 * l.usual)
+	for e := l.queue.Front(); e != nil; e = e.Next() {
+		if t = e.Value.(*Turn); t.deadline.IsZero() || t.deadline.After(endsAt) {
+			break
+		}
+	}
+	return t
+}
+
 func (l *Limit) run(now time.Time, t *Turn) {
 	if l.running.Len() == 0 {
-		l.quietSince = now
+		l.quietSince, l.load = now, 0 // which also drops what rounding has left
 	}
 	t.move(&l.running)
 	if t.since = now; l.load > 1.25*float64(l.config.Light) {
 		l.heavyAt = now
 	}
+	t.cost *= l.scale()
 	l.load += t.cost
 }
 
 // hasRoom reports whether t may run, if need be in the place of calls that have stalled.
 // When all calls are slow, more would only be slower, so those have not stalled.
 func (l *Limit) hasRoom(now time.Time, t *Turn) bool {
-	if l.running.Len() == 0 || l.load+t.cost <= l.limit || l.fillsIdleLine() {
+	if l.running.Len() == 0 || l.load+t.cost*l.scale() <= l.limit || l.fillsIdleLine() {
 		return true
 	}
 	if now.Sub(l.quietSince) < max(stallAfter, min(2*l.usual, slowCall)) || l.stalled >= maxQueue {

@@ -41,7 +41,11 @@ func (r *trial) call() {
 		r.running, r.lastWait = append(r.running, job{turn, end, ending}), r.now.Sub(asked)
 		r.mostRunning = max(r.mostRunning, len(r.running))
 	}
-	t, queued, err := r.Enter(r.now, r.cost, r.patient, start)
+	deadline := r.now.Add(time.Hour)
+	if r.patient {
+		deadline = time.Time{}
+	}
+	t, queued, err := r.Enter(r.now, r.cost, deadline, start)
 	if *turn = t; err != nil {
 		r.refused++
 	} else if !queued {
@@ -244,8 +248,8 @@ func TestAQueueIsBounded(t *testing.T) {
 func TestTheNextWriteStartsWhenTheLineIsIdleAndASlowCohortDoesNotPassForASlowLine(t *testing.T) {
 	const block = 1 << 20
 	now, l, admitted := time.Unix(1e9, 0), NewLimit(WriteLimit), false
-	first, _, _ := l.Enter(now, block, true, nil)
-	second, queued, _ := l.Enter(now, block, true, func() { admitted = true })
+	first, _, _ := l.Enter(now, block, time.Time{}, nil)
+	second, queued, _ := l.Enter(now, block, time.Time{}, func() { admitted = true })
 	now = now.Add(100 * time.Millisecond)
 	if l.Sent(now, first); !queued || !admitted {
 		t.Errorf("the second write queued: %v, and was then admitted: %v", queued, admitted)
@@ -254,8 +258,8 @@ func TestTheNextWriteStartsWhenTheLineIsIdleAndASlowCohortDoesNotPassForASlowLin
 	now = now.Add(2 * slowCall)
 	l.Leave(now, first, block, Answered)
 	l.Leave(now, second, block, Answered)
-	l.Enter(now, block, true, nil)
-	if _, queued, _ := l.Enter(now, block, true, func() {}); queued {
+	l.Enter(now, block, time.Time{}, nil)
+	if _, queued, _ := l.Enter(now, block, time.Time{}, func() {}); queued {
 		t.Error("the limit did not grow")
 	}
 }

@@ -206,16 +206,16 @@ func (w *world) crowd(readers []reader, perSecond int, lasts time.Duration, ende
 		w.after(w.upTo(lasts), func() {
 			r, began := pick(w, readers...), w.now
 			r.spawn(timeout, func(t *task) {
-				fresh := r.readInTurn(t)
+				fresh := r.readInTurn(t, r.clock().Add(timeout))
 				ended(w.now-began, fresh)
 			})
 		})
 	}
 }
 
-func (r reader) readInTurn(t *task) (fresh bool) {
+func (r reader) readInTurn(t *task, deadline time.Time) (fresh bool) {
 	var admitted rpc.Signal
-	turn, queued, err := r.limit.Enter(r.clock(), 1, false, admitted.Raise)
+	turn, queued, err := r.limit.Enter(r.clock(), 1, deadline, admitted.Raise)
 	if err != nil {
 		r.note("refused by the limit", r.client)
 		return false
