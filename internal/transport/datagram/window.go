@@ -35,6 +35,9 @@ const (
 // It shrinks when fragments are very late, or when more are lost than a noisy line would lose. Narrow uplinks
 // at the targets look the same. So, as in BBR, it also stays at a multiple of the rate of arrival times
 // the round trip. That grows quickly, unless it is our own line that limits the rate.
+//
+// It is at most what the socket holds, and what is crossing the wire besides. The
+// socket alone would hold a distant client to 15 MB/s, however many targets it asked.
 type sharedWindow struct {
 	size, limit int              // in lossTolerance'ths of a fragment
 	wire        flow.DecayingSum // the least round trips of the fragments that have come, in seconds
@@ -98,6 +101,7 @@ func (w *sharedWindow) arrived(now time.Time, trip time.Duration, lost int) {
 		lost++
 	}
 	w.wire = w.wire.Plus(now, wireMemory, trip.Seconds(), math.MaxFloat64)
-	least := leastSharedWindow + wireGain*w.wire.Value(now, wireMemory)/wireMemory.Seconds()
-	w.size = min(max(w.size+1-lost*lossTolerance, int(least*lossTolerance)), w.limit)
+	crossing := w.wire.Value(now, wireMemory) / wireMemory.Seconds()
+	least := leastSharedWindow + wireGain*crossing
+	w.size = min(max(w.size+1-lost*lossTolerance, int(least*lossTolerance)), w.limit+int(crossing*lossTolerance))
 }
