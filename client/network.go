@@ -31,7 +31,7 @@ const (
 type Config struct {
 	Genesis *proof.Genesis
 	// RouteCache, if set, is a file that keeps the network's [Memory] between runs.
-	// Another beside it keeps the pass; see [Network.Introduce].
+	// Others beside it keep the pass (see [Network.Introduce]), and the finding that UDP does not get through.
 	// It spares a later run the search for cohorts that it has met. The file's gain was not measured by itself. It is off because
 	// it needs a path; [Open] gives it one in the home. Set it in a program that dials for itself and is run again and again. See
 	// journal/routes.md, which covers the search and not this field.
@@ -90,6 +90,7 @@ func Dial(c Config) (*Network, error) {
 	if m := new(Memory); routefile.Load(c.RouteCache, n.verifier, m) {
 		n.quorum.Recall(m)
 	}
+	n.recallNoDatagrams()
 	var err error
 	n.node, err = transport.New(transport.Config{
 		Network: c.Genesis.Network, Identity: n.bearer.identity, Peers: n.quorum.Peers(), MaxConnections: maxPeers, Log: slog.Default(),
@@ -140,6 +141,7 @@ func (n *Network) Close() error {
 	n.renewing.Wait()
 	n.bearer.save()
 	n.saveRoutes()
+	n.saveNoDatagrams()
 	return n.node.Close()
 }
 

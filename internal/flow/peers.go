@@ -3,6 +3,7 @@ package flow
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
@@ -48,6 +49,9 @@ type Peers struct {
 	Setbacks Counters
 	// Anyone is what to expect of a peer that has never answered.
 	Anyone *Spread
+	// NoDatagrams says that the caller's own line drops datagrams, so that its calls go by stream. The
+	// transport sets it, and clears it as soon as a probe is answered. It is worth keeping between runs.
+	NoDatagrams atomic.Bool
 
 	mu        sync.Mutex
 	byID      *recent.Map[proof.Key, *Peer]

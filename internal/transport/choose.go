@@ -102,15 +102,11 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 	}
 	n.datagrams.Go(datagram.Request{
 		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
+		Trial: func() { n.tryStream(to) },
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.datagrams.Peers.Setbacks.Count(flow.Streamed)
-				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, func(reply []byte, err error) {
-					if err == nil {
-						n.datagrams.Bypassed()
-					}
-					receive(reply, err)
-				})
+				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, receive)
 				return
 			}
 			pool.Put(p.frame)
@@ -122,6 +118,19 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 			receive(reply, err)
 		},
 	})
+}
+
+// tryStream finds out whether a node can be reached by stream. Any reply shows that, even a refusal.
+// The connection then serves the calls that turn to it.
+func (n *Node) tryStream(to proof.Contact) {
+	asked := time.Now()
+	if p, err := newParcel(new(wire.Query)); err == nil {
+		n.sendFrame(to, keyOf(to, wire.Read), p, stallTimeout, nil, func(_ []byte, err error) {
+			if err == nil {
+				n.datagrams.Bypassed(asked)
+			}
+		})
+	}
 }
 
 // wantsHead reports whether request is a query with a short reply, or a batch of those.

@@ -82,6 +82,9 @@ func (b *Bed) AddHousehold(addr netip.Addr, mbit float64) (*wantest.Host, error)
 	return b.wan.AddHost(addr.String(), linkOf(mbit, mbit))
 }
 
+// DropClientsUDP says whether the WAN drops, without a word, the UDP of this process and of the programs that it starts.
+func (b *Bed) DropClientsUDP(drop bool) { b.wan.Crowd().DropsUDP.Store(drop) }
+
 func (d *delayLine) startEcho() error {
 	host, err := d.AddHost(echoAddress.Addr().String(), linkOf(fastMbit, fastMbit))
 	if err != nil {

@@ -47,6 +47,7 @@ type effects struct {
 	to     netip.AddrPort
 	packet []byte // pooled
 	twice  bool   // send it twice
+	trial  func()
 	done   func([]byte, error)
 	reply  []byte
 	err    error
@@ -222,6 +223,9 @@ func (c *Client) expect(call *call, now time.Time) {
 	if call.lookAt = c.due(call); call.deadline.At().Before(call.lookAt) {
 		call.lookAt = call.deadline.At()
 	}
+	if at := c.trialAt(call); at.After(now) && at.Before(call.lookAt) {
+		call.lookAt = at
+	}
 	c.wakeAt(call.lookAt, now)
 }
 
@@ -244,7 +248,7 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 		return effects{}
 	}
 	p.state, p.heard, p.cookie = up, now, a.cookie
-	c.heard = now
+	c.noteHeard(now)
 	if !call.answered {
 		c.time(call, now)
 	}
@@ -402,7 +406,7 @@ func (c *Client) look(call *call, now time.Time) effects {
 	case now.Before(c.due(call)): // the queue on our line has grown, or is still delivering
 		c.expect(call, now)
 		return effects{}
-	case p.state != up && c.silence.blocks(call.started.Add(c.window.queueing), now, c.Peers.Anyone.Lately(), !c.heard.IsZero()):
+	case p.state != up && c.seemsBlocked(call, now):
 		// A path that has worked gets the whole timeout: a busy steward would
 		// be no better off if all its callers turned to dialling it.
 		p.giveUp(now)

@@ -52,6 +52,9 @@ type Request struct {
 	// until now, and how many of its own bytes came in that time. It must not block.
 	Moved func(since time.Time, bytes int)
 	Done  func(reply []byte, err error) // called once; must not block
+	// Trial, if set, is called when nothing at all answers. It is to try the target by stream, and call [Client.Bypassed] if that works.
+	// The call goes on meanwhile. It must not block.
+	Trial func()
 
 	ping bool // see [Client.Ping]
 }
@@ -131,7 +134,7 @@ func (c *Client) Go(r Request) {
 		todo = effects{done: r.Done, err: net.ErrClosed}
 	case !r.Bulk && p.calls >= maxCalls:
 		todo = effects{done: r.Done, err: ErrNoPath}
-	case p.state != down:
+	case p.state != down && (r.ping || !c.Peers.NoDatagrams.Load()):
 		todo = c.start(r, p, now)
 	default:
 		todo = effects{done: r.Done, err: ErrNoPath}
@@ -146,13 +149,6 @@ func (c *Client) Go(r Request) {
 // Ping asks a target for a sign of life, with one short packet that is not repeated. It may call done before it returns.
 func (c *Client) Ping(to Target, timeout time.Duration, done func(error)) {
 	c.Go(Request{To: to, Timeout: timeout, ping: true, Done: func(_ []byte, err error) { done(err) }})
-}
-
-// Bypassed says that a target was reached some other way after [ErrNoPath].
-func (c *Client) Bypassed() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.silence.bypassed = true
 }
 
 // Present has the client show a pass to the servers for which it has no cookie. See [Host.Honours].
@@ -197,6 +193,9 @@ func (c *Client) apply(todo ...effects) {
 			}
 			pool.Put(e.packet)
 		}
+		if e.trial != nil {
+			e.trial()
+		}
 		if e.done != nil {
 			e.done(e.reply, e.err)
 		}
@@ -232,9 +231,12 @@ func (c *Client) tick() {
 	for _, call := range c.calls {
 		if now.Before(call.lookAt) {
 			c.wakeAt(call.lookAt, now)
-		} else {
-			todo = append(todo, c.look(call, now))
+			continue
 		}
+		if c.beginsTrial(call, now) {
+			todo = append(todo, effects{trial: call.Trial})
+		}
+		todo = append(todo, c.look(call, now))
 	}
 	todo = append(todo, c.admit(now)...)
 	c.mu.Unlock()

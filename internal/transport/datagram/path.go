@@ -52,6 +52,7 @@ type path struct {
 	probed  time.Time
 	probing bool
 	failed  time.Time // when it was last given up
+	dialled time.Time // when it was last tried by stream, because nothing answered
 	cookie  cookie
 	calls   int       // in progress, but for those that are for bytes
 	flying  int       // the fragments that the shared window counts for its calls

@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,35 +8,6 @@ import (
 )
 
 var epoch = time.Unix(1, 0)
-
-// givenUp returns when each of seven paths, all silent since the epoch, is given up within 5 s.
-func givenUp(s *silence, usual time.Duration) (after []time.Duration) {
-	for d := time.Duration(0); d <= 5*time.Second; d += 100 * time.Millisecond {
-		for len(after) < 7 && s.blocks(epoch, epoch.Add(d), usual, usual > 0) {
-			after = append(after, d)
-		}
-	}
-	return after
-}
-
-func TestASlowNetworkIsNotTakenForABlockedOne(t *testing.T) {
-	const ms = time.Millisecond
-	all := func(d time.Duration) []time.Duration { return slices.Repeat([]time.Duration{d}, 7) }
-	for name, c := range map[string]struct {
-		silence
-		usual time.Duration
-		want  []time.Duration
-	}{
-		"nothing answers":       {silence{}, 0, []time.Duration{500 * ms, 1000 * ms, 2000 * ms, 4000 * ms}},
-		"dialling works":        {silence{bypassed: true}, 0, all(blockedAfter)},
-		"others answer quickly": {silence{}, 50 * ms, all(blockedAfter)},
-		"others answer slowly":  {silence{}, 900 * ms, all(2700 * ms)},
-	} {
-		if got := givenUp(&c.silence, c.usual); !slices.Equal(got, c.want) {
-			t.Errorf("%s: paths are given up after %v, want %v", name, got, c.want)
-		}
-	}
-}
 
 func TestRetriesCatchUpWithASlowPath(t *testing.T) {
 	const trip = 700 * time.Millisecond

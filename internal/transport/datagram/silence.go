@@ -2,35 +2,108 @@ package datagram
 
 import "time"
 
-// blockedAfter is the least silence that is taken to mean that datagrams do not get through.
-const blockedAfter = 500 * time.Millisecond
-
-// A silence decides when to give up on a path that has never answered.
+// This file is how a client finds out that its datagrams are being dropped.
 //
-// Its user will dial next, at a hundred times the cost. If the network is only
-// slow, readers who all did that would keep it so, long after the cause had gone.
-// So a path is judged by the others. While none has answered, they are given up
-// one at a time and ever more seldom, until one is reached by dialling.
-type silence struct {
-	bypassed bool // a target has been reached by dialling
+// The other way to a target is to dial it, at a hundred times the cost. If the network is only slow, clients
+// that all did that would keep it so, long after the cause had gone. So while nothing answers, a client has its user
+// try one target at a time, ever more seldom, and its datagrams go on meanwhile. If such a trial gets through before any
+// datagram has, the fault is in the client's own line, and all calls go by stream until some probe is answered.
 
-	trials    int // paths given up with nothing to go by
+const (
+	// trialAfter is the silence after which a client that has never had an answer makes its first trial.
+	// It is the delay that RFC 8305 gives one way of connecting before it tries the next.
+	trialAfter = 250 * time.Millisecond
+	// The gap between two trials doubles from firstTrialGap. It is bounded, so that a client which starts offline finds its way later.
+	firstTrialGap, maxTrialShift = trialAfter / 2, 4
+	// blockedAfter is the least silence for which a path is given up, or a line that has worked is doubted.
+	blockedAfter = 500 * time.Millisecond
+	// A line that has worked is doubted only when leastSilent targets are silent together, which is more than may be dead in a cohort.
+	// A swamped steward would be no better off if all its callers dialled it.
+	leastSilent = 3
+)
+
+// A silence is the trials that have been made since a datagram last came.
+type silence struct {
+	trials    int
 	nextTrial time.Time
 }
 
-// maxTrialShift bounds the time between trials, so that a client which starts offline finds its way later.
-const maxTrialShift = 2
+// longSilence returns how long is too long, going by the paths that have answered.
+func (c *Client) longSilence() time.Duration {
+	return max(blockedAfter, 3*c.Peers.Anyone.Lately()) + c.window.queueing
+}
 
-// blocks reports whether to give up on a path that has been silent since then.
-// Usual is the round trip of the other paths, and anyHeard says whether any of them has answered this client.
-func (s *silence) blocks(since, now time.Time, usual time.Duration, anyHeard bool) bool {
-	switch waited := now.Sub(since); {
-	case anyHeard || s.bypassed:
-		return waited >= max(blockedAfter, 3*usual)
-	case waited < blockedAfter || now.Before(s.nextTrial):
+// trialAt returns when a call is a reason for a trial, if nothing answers until then. It returns zero if it never is.
+func (c *Client) trialAt(call *call) time.Time {
+	if call.Body == nil || call.started.IsZero() || !c.heard.Before(call.started) {
+		return time.Time{}
+	}
+	at := call.started.Add(trialAfter)
+	if !c.heard.IsZero() {
+		at = call.started.Add(c.longSilence())
+	}
+	if again := call.path.dialled.Add(probeTimeout); again.After(at) { // the others have their turns first
+		at = again
+	}
+	if c.silence.nextTrial.After(at) {
+		return c.silence.nextTrial
+	}
+	return at
+}
+
+// beginsTrial reports whether a call's target is to be tried by stream now, and if so takes note of that.
+func (c *Client) beginsTrial(call *call, now time.Time) bool {
+	if at := c.trialAt(call); at.IsZero() || now.Before(at) {
 		return false
 	}
-	s.nextTrial = now.Add(blockedAfter << min(s.trials, maxTrialShift))
-	s.trials++
+	c.silence.nextTrial = now.Add(firstTrialGap << min(c.silence.trials, maxTrialShift))
+	if !c.heard.IsZero() && !c.severalAreSilent() {
+		return false
+	}
+	c.silence.trials++
+	call.path.dialled = now
 	return true
+}
+
+func (c *Client) severalAreSilent() bool {
+	silent := make(map[*path]bool)
+	for _, call := range c.calls {
+		if call.Body != nil && call.started.After(c.heard) {
+			if silent[call.path] = true; len(silent) == leastSilent {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// seemsBlocked reports whether to give up the path of a call, which has not answered since it was last tried anew.
+// It is judged by the others. While none of those has answered, it is given up only once it has been dialled anyway.
+func (c *Client) seemsBlocked(call *call, now time.Time) bool {
+	return (!c.heard.IsZero() || !call.path.dialled.IsZero()) && now.Sub(call.started) >= c.longSilence()
+}
+
+// Bypassed says that a request which was made at some time has been answered by stream. If the
+// client has had trials and no datagram since then, it ends its calls with [ErrNoPath], and new ones too.
+func (c *Client) Bypassed(asked time.Time) {
+	var todo []effects
+	c.mu.Lock()
+	if c.silence.trials > 0 && c.heard.Before(asked) {
+		c.Peers.NoDatagrams.Store(true)
+		for _, call := range c.calls {
+			if call.Body != nil {
+				todo = append(todo, c.end(call, nil, ErrNoPath))
+			}
+		}
+		c.waiting = nil
+	}
+	c.mu.Unlock()
+	c.apply(todo...)
+}
+
+// noteHeard takes note of an authentic answer, which shows that the line carries datagrams.
+func (c *Client) noteHeard(now time.Time) {
+	if c.heard, c.silence = now, (silence{}); c.Peers.NoDatagrams.Load() {
+		c.Peers.NoDatagrams.Store(false)
+	}
 }

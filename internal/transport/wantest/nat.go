@@ -119,3 +119,5 @@ func patch(field []byte, value uint16, checksums ...[]byte) {
 	}
 	be.PutUint16(field, value)
 }
+
+func (p packet) isUDP() bool { return p.protocol() == unix.IPPROTO_UDP }

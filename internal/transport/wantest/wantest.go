@@ -51,9 +51,13 @@ func (n *Network) Close() {
 	}
 }
 
+// Crowd returns the host that AddCrowd has made.
+func (n *Network) Crowd() *Host { return n.crowd.Load() }
+
 // A Host is a network namespace with one link.
 type Host struct {
-	Carried atomic.Int64 // the bytes that have crossed its uplink
+	Carried  atomic.Int64 // the bytes that have crossed its uplink
+	DropsUDP atomic.Bool  // its firewall lets only TCP out
 
 	network *Network
 	tun     *os.File
@@ -184,7 +188,7 @@ func (h *Host) transmit(random *rand.Rand) {
 			return
 		}
 		p := slices.Clone(buffer[:n])
-		if !p.isTCPOrUDP() {
+		if !p.isTCPOrUDP() || p.isUDP() && h.DropsUDP.Load() {
 			continue
 		}
 		port := p.end(source).Port()
