@@ -33,6 +33,9 @@ type runCommand struct {
 	// Profiles shows where the processors' time goes. Neither its gain nor its cost was measured. It is off because a run is judged
 	// without it. Give it to look into a cost. No journal entry covers it.
 	Profiles string `placeholder:"DIR" type:"path" help:"Write CPU profiles of every process during the load."`
+	// Untimed lets a run on real packets check correctness on a busy machine, where its delay line is late. It is off because such
+	// a run measures the machine. Give it when the figures are not wanted, as .ci/run does. See journal/yardstick.md.
+	Untimed bool `help:"Judge only correctness: a run whose delay line was late still gives no figures, but does not fail for that."`
 
 	Share fleet.Share `group:"Many machines" default:"0/1" placeholder:"I/N" help:"Run the I'th of N shares, counting from 0."`
 	Hosts []string    `group:"Many machines" help:"The machine of each share, in order."`
@@ -98,7 +101,7 @@ func keepLogs(o run.Options) {
 
 func (c *runCommand) options() (o run.Options, err error) {
 	o = run.Options{
-		Seed: c.Seed, Cores: cmp.Or(c.Cores, runtime.GOMAXPROCS(0)), Dir: c.Dir, Out: c.Out, Profiles: c.Profiles,
+		Seed: c.Seed, Cores: cmp.Or(c.Cores, runtime.GOMAXPROCS(0)), Dir: c.Dir, Out: c.Out, Profiles: c.Profiles, Untimed: c.Untimed,
 		Fleet: fleet.Fleet{Share: c.Share, Hosts: c.Hosts, FirstPort: c.Port, Callers: c.Callers}, Outside: c.Outside,
 		HistoryBytes: int64(c.HistoryMiB * (1 << 20)), Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}

@@ -4,8 +4,9 @@
 #     sudo docs/scenarios/yardstick.sh SEED [routeless] [cold] [stress]
 #
 # routeless and cold are the three networks with such readers; stress is the six scenarios below.
-# The default is all of them. Runs go side by side, each on cores of its own and in a network namespace of its own.
-# It needs Linux, root, Go, jq and ten cores. With 32, each of the three groups takes about four minutes.
+# The default is all of them. Runs go one at a time, each in a network namespace of its own.
+# It needs Linux, root, Go, jq and an idle machine with 32 cores. Each of the three networks takes up to five minutes.
+# A run whose delay line was late is void, and has no figures.
 # Each run's output is left in $OUT, or else in a new temporary folder.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -24,7 +25,7 @@ play() {
 	# Without a wan of its own a run needs loopback, and a siege needs addresses there that count as public.
 	"$out/lanternlab" scenario "$1" | grep -qE '^wan|network\.wan' ||
 		within+=(sh -c 'ip link set lo up && ip route add local 198.18.0.0/15 dev lo && exec "$@"' sh)
-	"${within[@]}" "$out/lanternlab" run "$@" --seed "$seed" --json --out "$out/$name" >"$out/$name.json" 2>"$out/$name.log"
+	"${within[@]}" "$out/lanternlab" run "$@" --seed "$seed" --json --out "$out/$name" >"$out/$name.json" 2>"$out/$name.log" || true # it is judged below
 	echo $((SECONDS - began)) >"$out/$name.took"
 }
 export -f play
@@ -43,7 +44,7 @@ for group; do
 	case $group in
 	routeless | cold)
 		names+=({town,home,world}-"$group")
-		printf "play %s-$group %s --cores 32 --readers $group\n" town town home home world world | .ci/side-by-side 10
+		for network in town home world; do play "$network-$group" "$network" --cores 32 --readers "$group"; done
 		;;
 	stress)
 		names+=(burst stall many siege busy-cohort crowd)
@@ -52,7 +53,7 @@ for group; do
 			echo 'play burst docs/scenarios/burst.toml --trace "$out/burst.csv"'
 			for name in stall many siege busy-cohort; do echo "play $name docs/scenarios/$name.toml"; done
 			echo "play crowd crowd"
-		} | .ci/side-by-side 5
+		} | while read -r run; do .ci/side-by-side 5 <<<"$run"; done # these are sized for five cores
 		;;
 	*) echo "unknown group $group" >&2 && exit 2 ;;
 	esac
@@ -69,6 +70,7 @@ for name in "${names[@]}"; do
 		def tenths: . * 10 | round / 10;
 		def ms: if . >= 1e9 then "miss" elif . < 10 then tenths else round end;
 		def calls: "\(.p50_ms | ms)/\(.p99_ms | ms)" + if .misses > 0 then "!\(.misses)/\(.count)" else "" end;
+		if .void then [$name, "VOID: \(.void)"] else
 		[$name, "reads \(.reads | calls)", "p99.9 \(.reads.p999_ms | ms)", "writes \(.writes | calls)"]
 		+ if .wan_lateness and .repair.seconds > 0 and .writes.count > 0 then [
 			"small \(.small_reads | calls)", "large \(.large_reads | calls)", "calm \(.calm_reads.p99_ms | ms)",
@@ -76,6 +78,7 @@ for name in "${names[@]}"; do
 			"line \(.wan_lateness | calls)"
 		] else ["by10s \([.windows[].p99_ms | ms | tostring] | join(","))"] end
 		+ ["unconfirmed \(100 * .unconfirmed_share | tenths)%", "cpu \(.cpu_ms_per_op | tenths)ms", "pss \(.peer_pss_max_mib | round)", "took \($took)s"]
+		end
 		+ if .violations > 0 or .failures != [] then ["FAILED: \(.violations) violations \([.check.promises[] | select(.violated > 0) | .promise]); \(.failures[0] // "" | .[:80])"] else [] end
 		| join(" ")' "$out/$name.json"
 	jq -e '.violations == 0 and .failures == []' "$out/$name.json" >/dev/null || status=1

@@ -168,6 +168,7 @@ type Part struct {
 	Seconds           float64 // for which the load ran
 	Calls             Calls
 	WANLateness       latency.Histogram // of probes through the delay line, if there is one
+	Untimed           bool              // the run is for correctness alone, so it does not fail for being void
 	Repair            census.Repair
 	SettleSeconds     float64
 	CPU               CPU

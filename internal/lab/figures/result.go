@@ -22,6 +22,8 @@ type Result struct {
 	Networks int     `json:"networks"`
 	Seconds  float64 `json:"seconds"`
 
+	// Void, if set, says why the figures are not to be given. See [Part.Untimed].
+	Void        string   `json:"void,omitempty"`
 	Violations  int      `json:"violations"`
 	FaultsFired int      `json:"faults_fired"`
 	Failures    []string `json:"failures"`
@@ -75,6 +77,9 @@ func NewResult(p *Part, h *history.History, verdict *check.Result) *Result {
 		Flooded: p.Flooded, Repair: p.Repair, SettleSeconds: p.SettleSeconds, CPU: p.CPU, Errors: p.Errors, Check: verdict,
 		Gauges: p.Gauges.spreads(), RouteBytes: p.RouteBytes, Unread: p.Unread, WANLateness: p.WANLateness.Summary(),
 	}
+	if r.Void = voidBecause(r.WANLateness); r.Void != "" && !p.Untimed {
+		r.Failures = append(r.Failures, "the run is void, since its delay line did not keep time")
+	}
 	if h.SampleOneIn > 1 {
 		r.setCalls(&p.Calls)
 		r.SampledReads = new(recorded.reads())
@@ -120,6 +125,29 @@ func (r *Result) Passed() bool { return r.Violations == 0 && len(r.Failures) == 
 func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "%s, seed %d: %d peers on %d cores; %d clients sharing %d sets of connections and caches; %s readers; %.0f s of load\n\n",
 		r.Scenario, r.Seed, r.Peers, r.Cores, r.Clients, r.Networks, r.Readers, r.Seconds)
+	if r.Void == "" {
+		r.printFigures(w)
+	} else {
+		fmt.Fprintf(w, "VOID, so there are no figures: %s\n", r.Void)
+	}
+	commonest := slices.SortedFunc(maps.Keys(r.Errors), func(a, b string) int { return cmp.Compare(r.Errors[b], r.Errors[a]) })
+	for _, message := range commonest[:min(len(commonest), 5)] {
+		fmt.Fprintf(w, "error        %d × %s\n", r.Errors[message], message)
+	}
+	printUnread(w, r.Unread)
+	fmt.Fprintln(w)
+	r.Check.Print(w)
+	fmt.Fprintf(w, "\nhistory: %s\n", r.History)
+	if r.Report != "" {
+		fmt.Fprintf(w, "report:  %s\n", r.Report)
+	}
+	for _, failure := range r.Failures {
+		fmt.Fprintln(w, "FAILED:", failure)
+	}
+	fmt.Fprintf(w, "%d violations, %d faults fired\n", r.Violations, r.FaultsFired)
+}
+
+func (r *Result) printFigures(w io.Writer) {
 	r.printLatencies(w)
 	fmt.Fprintf(w, "\nunconfirmed  %.1f%% of reads\n", 100*r.Unconfirmed)
 	fmt.Fprintf(w, "repair       %d copies lost, %d left, %.1f s; every seat had shown every copy %.1f s after the faults\n",
@@ -138,21 +166,6 @@ func (r *Result) Print(w io.Writer) {
 	if r.Flooded > 0 {
 		fmt.Fprintf(w, "flood        %d proofs delivered\n", r.Flooded)
 	}
-	commonest := slices.SortedFunc(maps.Keys(r.Errors), func(a, b string) int { return cmp.Compare(r.Errors[b], r.Errors[a]) })
-	for _, message := range commonest[:min(len(commonest), 5)] {
-		fmt.Fprintf(w, "error        %d × %s\n", r.Errors[message], message)
-	}
-	printUnread(w, r.Unread)
-	fmt.Fprintln(w)
-	r.Check.Print(w)
-	fmt.Fprintf(w, "\nhistory: %s\n", r.History)
-	if r.Report != "" {
-		fmt.Fprintf(w, "report:  %s\n", r.Report)
-	}
-	for _, failure := range r.Failures {
-		fmt.Fprintln(w, "FAILED:", failure)
-	}
-	fmt.Fprintf(w, "%d violations, %d faults fired\n", r.Violations, r.FaultsFired)
 }
 
 func (r *Result) printLatencies(w io.Writer) {

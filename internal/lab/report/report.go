@@ -26,6 +26,7 @@ type page struct {
 	*history.History
 	Verdict    *check.Result
 	Failures   []string
+	Void       string
 	Calls      []*calls
 	Plots      []plot
 	FindingsOf map[history.FindingKind]uint64
@@ -33,8 +34,8 @@ type page struct {
 }
 
 // Write draws the run h, on which the checker's verdict was r. Failures
-// are what else went wrong, such as a fault that never fired.
-func Write(w io.Writer, h *history.History, r *check.Result, failures []string) error {
+// are what else went wrong, such as a fault that never fired. If void gives a reason, the page has that in place of the figures.
+func Write(w io.Writer, h *history.History, r *check.Result, failures []string, void string) error {
 	axis := newTimeAxis(h)
 	reads, damaged, writes := newCalls("reads", axis), newCalls("reads of damaged blocks", axis), newCalls("writes", axis)
 	for i, c := range h.Calls {
@@ -61,6 +62,9 @@ func Write(w io.Writer, h *history.History, r *check.Result, failures []string) 
 		},
 		FindingsOf: make(map[history.FindingKind]uint64),
 		LiarsOf:    make(map[string]int),
+	}
+	if void != "" {
+		p.Void, p.Calls, p.Plots = void, nil, []plot{faultPlot(axis, h.Faults)}
 	}
 	for _, f := range h.Findings {
 		p.FindingsOf[f.Kind]++

@@ -12,7 +12,7 @@ import (
 
 func draw(t *testing.T, h *history.History) string {
 	var page strings.Builder
-	if err := Write(&page, h, check.Run(h), nil); err != nil {
+	if err := Write(&page, h, check.Run(h), nil, ""); err != nil {
 		t.Fatal(err)
 	}
 	for _, bad := range []string{"NaN", "Inf", "ZgotmplZ", "<script", "src=", "href="} {

@@ -45,7 +45,7 @@ func Merge(out string, dirs ...string) (*figures.Result, error) {
 		return nil, err
 	}
 	var page bytes.Buffer
-	if err := report.Write(&page, h, verdict, result.Failures); err != nil {
+	if err := report.Write(&page, h, verdict, result.Failures, result.Void); err != nil {
 		return nil, err
 	}
 	result.Report = filepath.Join(filepath.Dir(result.History), "report.html")

@@ -44,8 +44,10 @@ func (r *runner) probeWAN(ctx context.Context) (stop func()) {
 	var wg sync.WaitGroup
 	if r.Scenario.Network.WAN != nil {
 		wg.Go(func() {
-			if err := r.bed.ProbeWAN(ctx, func(late time.Duration) { r.part.WANLateness.Add(late, false) }); err != nil {
+			err := r.bed.ProbeWAN(ctx, func(late time.Duration) { r.part.WANLateness.Add(late, false) })
+			if err != nil || r.part.WANLateness.Summary().Count == 0 {
 				r.Log.Warn("the delay line was not measured", "err", err)
+				r.part.WANLateness.Add(0, true)
 			}
 		})
 	}

@@ -47,6 +47,8 @@ type Options struct {
 	Trace    *load.Trace // replaces the scenario's load
 	Seed     uint64
 	Cores    int // of one machine, for sizing the scenario
+	// Untimed is a flag of "lanternlab run", whose comment says what it gains and when to set it.
+	Untimed bool
 
 	Fleet   fleet.Fleet
 	Outside []string      // machines that run the nodes under Host, if the fleet only makes the calls
@@ -140,7 +142,7 @@ func Share(ctx context.Context, o Options) error {
 func (r *runner) newPart() *figures.Part {
 	p := &figures.Part{
 		Setup:   figures.Setup{Scenario: r.Scenario.Name, Seed: r.Seed, Machines: r.Fleet.N, Cores: r.scale.Cores, Peers: r.scale.Peers, Readers: string(r.Scenario.Load.Readers)},
-		Machine: r.Fleet.I, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.Workers().N, 1),
+		Machine: r.Fleet.I, Untimed: r.Untimed, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.Workers().N, 1),
 		Calls: figures.Calls{Calm: r.Scenario.Calm(), Slot: figures.Window},
 	}
 	p.ReadsServed = r.Scenario.Expect.ReadsServed

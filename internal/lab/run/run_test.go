@@ -1,15 +1,19 @@
 package run
 
 import (
+	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/lab/figures"
 	"lanternpost.org/lanternpost/internal/lab/fleet"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
+	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -41,7 +45,7 @@ func play(t *testing.T, settings, calls string) *figures.Result {
 		t.Fatal(err)
 	}
 	o := Options{
-		Scenario: s, Trace: trace, Cores: 2, Fleet: fleet.Fleet{Share: fleet.Whole},
+		Scenario: s, Trace: trace, Cores: 2, Untimed: true, Fleet: fleet.Fleet{Share: fleet.Whole},
 		Dir: t.TempDir(), Out: t.TempDir(), Log: slog.New(slog.DiscardHandler),
 	}
 	if err := Share(t.Context(), o); err != nil {
@@ -105,5 +109,36 @@ func TestAnEvictedLiarsCopiesHaveAsLongAsThoseOfTheLastFaultAndNoLonger(t *testi
 		if got := latelyEvicted(s, start, start.Add(c.now*time.Second), evictions); got[liar] != c.want || got[proof.Key{2}] {
 			t.Errorf("with an eviction %s, the seats of %v still have time after %d s", c.name, got, c.now)
 		}
+	}
+}
+
+// The members answer no reader, and have the revision all the same.
+func TestARevisionThatIsNotReadBackIsLookedForOnTheDisks(t *testing.T) {
+	n := labtest.Start(t, localnet.DefaultPlan(7, 1))
+	data := []byte(rand.Text())
+	saved := n.Put("atlas", data)
+	members := n.Members("atlas")
+	for _, m := range members {
+		n.Eventually("each member has it", func() bool { return n.Holds(m, "atlas", saved.Revision) })
+	}
+	driver := &load.Driver{
+		Owner: n.Owner, Verifier: proof.NewVerifier(n.Genesis, 16), Timeout: 200 * time.Millisecond, Origin: time.Now(),
+		Damaged: func(proof.BlockID) bool { return false }, Report: func(*load.Result) {},
+	}
+	revisions := maps.All(map[string]proof.Revision{"atlas": saved.Revision})
+	for _, m := range members {
+		n.Must(m.Lie(t.Context(), liar.Stall))
+	}
+	failed := driver.ReadBack(t.Context(), n.NewClient().Network(), 0, revisions, 1, time.Now())
+	if len(failed) != 1 {
+		t.Fatalf("%d reads failed", len(failed))
+	}
+	r := &runner{bed: n.Bed, driver: driver}
+	if found := r.lookOnDisks(t.Context(), members, failed[0]); found.Copies != 7 || found.Revision != saved.Revision.String() {
+		t.Errorf("with every disk whole: %+v", found)
+	}
+	n.Must(members[0].FlipBit(data))
+	if found := r.lookOnDisks(t.Context(), members[:1], failed[0]); found.Copies != 0 {
+		t.Errorf("on a disk that has rotted: %+v", found)
 	}
 }

@@ -70,7 +70,7 @@ func playScenario(t *testing.T, name string, cores int, known ...string) *figure
 		t.Fatal(err)
 	}
 	o := Options{
-		Scenario: s, Seed: 2, Cores: cores, Fleet: fleet.Fleet{Share: fleet.Whole},
+		Scenario: s, Seed: 2, Cores: cores, Untimed: true, Fleet: fleet.Fleet{Share: fleet.Whole},
 		Dir: t.TempDir(), Out: t.TempDir(), Log: slog.New(slog.DiscardHandler),
 	}
 	if err := Share(t.Context(), o); err != nil {
