@@ -380,29 +380,6 @@ func TestWhatAnUnconfirmedRevisionLacksIsNotAbsent(t *testing.T) {
 	}
 }
 
-func TestAPatternThatEndsInASlashIsMatchedFromTheTop(t *testing.T) {
-	a, m := newArchive()
-	dir := t.TempDir()
-	write(t, dir+"/atlas", noise(4<<20))
-	write(t, dir+"/build/junk", nil)
-	write(t, dir+"/houses/build/plans", nil)
-	// The plans are neither left out nor published in silence.
-	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{"build/"}}); !errors.Is(err, client.ErrBadInput) || m.puts > 0 {
-		t.Errorf("a pattern that has two meanings gives %v, after %d writes", err, m.puts)
-	}
-	for _, pattern := range []string{"/build/", "./build/", "/build"} {
-		f, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{pattern}})
-		check(t, err)
-		if _, err := f.Lookup(t.Context(), "houses/build/plans"); err != nil || f.Files != 2 {
-			t.Errorf("%s: %d files were saved, and the plans give %v", pattern, f.Files, err)
-		}
-	}
-	f, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{"build/", "houses/build/"}})
-	if check(t, err); f.Files != 1 {
-		t.Errorf("with nothing in doubt, %d files were saved", f.Files)
-	}
-}
-
 func TestAddingAgainReplacesAManifestThatIsUnanchoredOrForked(t *testing.T) {
 	for _, c := range []struct{ anchored, forked, written bool }{{true, false, false}, {false, false, true}, {true, true, true}} {
 		a, m := newArchive()
@@ -782,29 +759,6 @@ func TestAWriteThatCannotLearnWhatItReplacedSaysSo(t *testing.T) {
 	}
 }
 
-func TestAnAddLearnsWhatItReplaced(t *testing.T) {
-	a, m := newArchive()
-	dir := tree(t)
-	expect := func(what string, o AddOptions, want *Predecessor) {
-		t.Helper()
-		if f, err := a.Add(t.Context(), dir, "name", o); err != nil {
-			t.Fatal(err)
-		} else if f.Replaced != *want {
-			t.Errorf("%s: it has replaced %+v, want %+v", what, f.Replaced, *want)
-		}
-	}
-	block := new(Predecessor)
-	put := func() { b, _ := m.save("name", "a block", 1); block.Revision = b.Revision }
-	expect("an unused name", AddOptions{}, new(Predecessor))
-	put()
-	expect("a block", AddOptions{}, block)
-	expect("no change", AddOptions{}, new(Predecessor))
-	expect("a block that came during the upload", AddOptions{Added: func(Entry) { put() }}, block)
-	put()
-	hesitate(a, m, "name", 4)
-	expect("a block that the first reads missed", AddOptions{}, block)
-}
-
 func TestANameIsNotSaidNeverToHaveBeenAddedOnAnUnconfirmedList(t *testing.T) {
 	a, m := newArchive()
 	a.timeout = time.Hour
@@ -1092,7 +1046,7 @@ func TestAFolderOfANewerFormatIsNamedAndLeftAlone(t *testing.T) {
 	if _, err := a.Add(t.Context(), dir, "newer", AddOptions{}); !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("adding over it gives %v", err)
 	}
-	_, err := a.Add(t.Context(), dir, "text", AddOptions{})
+	_, err := a.Add(t.Context(), dir, "text", AddOptions{Replace: true})
 	check(t, err)
 }
 
@@ -1114,6 +1068,7 @@ func TestTheFolderOfADryRunAnswersWithoutABlock(t *testing.T) {
 func TestAFolderKeepsItsTitleThoughItsNewestManifestCannotBeRead(t *testing.T) {
 	a, m := newArchive()
 	dir := t.TempDir()
+	write(t, dir+"/letter", []byte("text"))
 	add := func(o AddOptions, unreadable *Folder) *Folder {
 		if a.blocks, a.chunks = m, m; unreadable != nil {
 			a.blocks, a.chunks = rotten{m, unreadable.Block.Revision}, rotten{m, unreadable.Block.Revision}

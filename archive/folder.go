@@ -112,6 +112,9 @@ type Folder struct {
 	Replaced Predecessor // zero if Add had nothing to write
 	// TitleUnsure means that Add was given no title and could not read the newest revision's, so Title is an older one's, or empty.
 	TitleUnsure bool
+	// QuotaUnchecked says why Add could not find out whether there is a quota, or how much of it is left.
+	QuotaUnchecked error
+	Unkept         Unkept
 
 	archive *Archive
 	pinned  bool // it was asked for by its revision, or is a dry run's, so no newer one matters
@@ -138,8 +141,16 @@ func (f *Folder) withGap(err error) error {
 
 // Open returns the folder that was added under name. The options say which
 // revision of its manifest will do. A block that is no manifest gives ErrFormat,
-// and also [client.ErrRefused] if a newer revision may be one.
+// and also [client.ErrRefused] if a newer revision may be one. If the error is a [client.Caveat], the folder is returned too.
 func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {
+	f, err := a.open(ctx, name, o)
+	if err != nil {
+		return nil, err
+	}
+	return f, a.heed(f.Block.Caveat(o))
+}
+
+func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {
 	started := time.Now()
 	block, err := a.get(ctx, a.blocks, name, o)
 	if err != nil {

@@ -3,6 +3,7 @@
 // It trusts no peer. A write succeeds only with a proof in hand that a cohort
 // has saved it. A read returns only a revision whose proof and bytes it has
 // checked, and never one older than this client has seen; otherwise it refuses.
+// An answer that may not be the newest comes with a [Caveat] as its error.
 //
 //	c, err := client.Open(home)
 //	...
@@ -73,6 +74,8 @@ type Client struct {
 	collection proof.Key
 	grant      *proof.Grant
 	close      func() error
+
+	allowsCaveats bool
 }
 
 // Client returns a client for the collection that writer owns. A reader passes
@@ -109,7 +112,7 @@ func open(dir string, cacheBytes int, timeout time.Duration) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, err := floors.OpenWithin(home.FloorsPath(dir), timeout)
+	f, err := home.OpenFloors(dir, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +188,8 @@ type Block struct {
 	// Otherwise the revision is unconfirmed: proven, but perhaps not the newest.
 	Fresh    bool
 	Settled  bool // the cohort confirms that it has nothing newer; with a Gap, the revision is still not Fresh
-	Anchored bool // see proof.Anchored
+	Anchored bool // it was made before its term was closed, by its stamp or by the word of the cohort; see proof.Anchored
+	Undated  bool // it has no stamp yet, and too few members have answered to say more; see [Block.Unanchored]
 	Forked   bool // another proposal is proven at the same revision
 	Deleted  bool // a tombstone
 
@@ -202,11 +206,14 @@ type Block struct {
 	Kept bool
 }
 
+// Unanchored reports whether the revision has missed its stamp, so that its writer and former members could have backdated it.
+func (b *Block) Unanchored() bool { return !b.Anchored && !b.Undated }
+
 func newBlock(v proof.Verified) *Block {
 	p := &v.Proof().Proposal
 	return &Block{
 		Revision: p.Revision, Size: int(p.Size), Proof: v.Proof(),
-		Anchored: v.Verdict() == proof.Anchored, Deleted: p.Deleted,
+		Anchored: v.Verdict() == proof.Anchored, Undated: v.Verdict() == proof.Undated, Deleted: p.Deleted,
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,11 @@ func TestWithTheDefaults(t *testing.T) {
 		"gateway refuses bad requests":               testGatewayRefusals,
 		"gateway serves folders in a sandbox":        testGatewayFolders,
 		"gateway answers a HEAD from the index":      testGatewayHeads,
+		"gateway claims only a known charset":        testGatewayCharsets,
+		"gateway refuses an encoded write":           testGatewayEncodedWrite,
+		"gateway keeps to RFC 9110":                  testGatewayRangesAndListConditions,
+		"gateway serves WebDAV":                      testGatewayWebDAV,
+		"gateway works below a proxy's prefix":       testGatewayBelowAPrefix,
 		"gateway and where name a newer folder":      testNewerFolder,
 		"gateway serves HTTPS, and pages elsewhere":  testGatewayTLS,
 		"dashboard in a browser":                     testDashboard,
@@ -164,7 +170,11 @@ func (n *network) stranger(t *testing.T) user {
 	return userOf(t, t.TempDir(), "--genesis", n.Genesis, "--collection", n.Collection.String())
 }
 
+// command accepts an answer with a caveat, since these tests read while nodes restart. Those in e2e/outside judge caveats.
 func (u user) command(args ...string) *exec.Cmd {
+	if slices.Contains([]string{"get", "restore", "log", "ls"}, args[0]) {
+		args = append(slices.Clone(args), "--allow-unconfirmed")
+	}
 	return exec.Command("lanternpost", append(append([]string{}, u.flags...), args...)...)
 }
 

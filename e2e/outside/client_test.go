@@ -44,7 +44,7 @@ func (n *network) verify(c *call, scratch string, proof, data []byte) {
 	os.WriteFile(file, data, 0o644)
 	var v struct{ Verdict, Revision, Name, Collection string }
 	r := lanternpost(scratch, proof, "verify", "--json", "--genesis", n.Genesis, "-", file)
-	if r.decode(&v) != nil || v.Verdict != "anchored" || v.Revision != c.Revision.String() || v.Name != c.Block || v.Collection != n.Collection {
+	if r.decode(&v) != nil || v.Verdict != "anchored" && v.Verdict != "undated" || v.Revision != c.Revision.String() || v.Name != c.Block || v.Collection != n.Collection {
 		c.BadProof = r.String()
 	}
 }
@@ -89,6 +89,8 @@ func (s *shell) do(c *call, data []byte) {
 		Revision   string
 		Size       int
 		Fresh, Gap bool
+
+		Anchored, Undated, Forked bool
 	}
 	err := json.Unmarshal([]byte(r.stdout), &answer)
 	if c.Gap = answer.Gap; c.Code != done {
@@ -99,7 +101,8 @@ func (s *shell) do(c *call, data []byte) {
 		data, _ = os.ReadFile(output)
 		c.Content = digest(data)
 	}
-	if err != nil || answer.Size != len(data) {
+	doubtful := c.Op == get && (!answer.Fresh && c.Want == none || answer.Gap || answer.Forked || !answer.Anchored && !answer.Undated)
+	if err != nil || answer.Size != len(data) || r.caveat != doubtful {
 		c.Code, c.Said = otherError, r.String()
 	}
 	proof, _ := os.ReadFile(proofFile)

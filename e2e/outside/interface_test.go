@@ -184,6 +184,15 @@ func badInputs(s script) {
 		must(s.T, os.WriteFile(filepath.Join(owner.home, name), bytes.Repeat([]byte("?"), 200), 0o600))
 		s.exits(badInput, append([]string{"put", "kept", input, "--home", owner.home}, flags...)...)
 	}
+	// Nor one whose floors are gone, until it is told to.
+	forgetful := append([]string{"--home", s.net.newShell().home}, flags...)
+	s.exits(done, append([]string{"get", "kept"}, forgetful...)...)
+	must(s.T, os.Remove(filepath.Join(forgetful[1], "floors")))
+	for _, args := range [][]string{{"get", "kept"}, {"get", "kept"}, {"put", "kept", input}, {"gateway", "--listen", "127.0.0.1:0"}} {
+		s.equal(strings.Contains(s.exits(badInput, append(args, forgetful...)...).stderr, "reset-floors"), true)
+	}
+	s.exits(done, append([]string{"reset-floors"}, forgetful...)...)
+	s.exits(done, append([]string{"get", "kept"}, forgetful...)...)
 	s.equal(s.answers("revision", "get", "kept", "-o", input)["revision"], kept)
 }
 
@@ -194,8 +203,16 @@ func proofs(s script) {
 	empty, _ := s.net.newHome()
 	s.home = empty
 	answer := s.answers("verdict revision", "verify", "--genesis", s.net.Genesis, file, data)
-	s.equal(answer["verdict"], "anchored")
+	s.equal(answer["verdict"], "undated")
 	s.equal(answer["revision"], saved)
+	eventually(s.T, "the proof is stamped", func() error {
+		s.exits(done, "get", "deed", "--genesis", s.net.Genesis, "--collection", s.net.Collection, "--proof", file)
+		if verdict := s.answers("verdict", "verify", "--genesis", s.net.Genesis, file, data)["verdict"]; verdict != "anchored" {
+			return fmt.Errorf("it is %v", verdict)
+		}
+		return nil
+	})
+	proof = s.read(file)
 	s.equal(len(proof) <= 4096, true)
 
 	rejects := func(genesis string, proof []byte, more ...string) {

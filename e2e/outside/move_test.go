@@ -48,7 +48,7 @@ func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
 	must(t, err)
 	must(t, os.Mkdir(moved.home, 0o700))
 	must(t, os.WriteFile(filepath.Join(moved.home, "identity.key"), key, 0o600))
-	moved.exits(done, "register", next.asOwner("invite", "collection"), "--genesis", next.Genesis)
+	moved.exits(done, "register", next.asOwner("invite", "collection", "--quota", "10GB"), "--genesis", next.Genesis)
 	move := []string{"move", "--from", old.Genesis, "--proofs", proofs}
 	owner.exits(badInput, move...)
 
@@ -99,7 +99,7 @@ func successorOf(t *testing.T, old *network) (moved script, move []string) {
 	must(t, err)
 	must(t, os.Mkdir(moved.home, 0o700))
 	must(t, os.WriteFile(filepath.Join(moved.home, "identity.key"), key, 0o600))
-	moved.exits(done, "register", next.asOwner("invite", "collection"), "--genesis", next.Genesis)
+	moved.exits(done, "register", next.asOwner("invite", "collection", "--quota", "10GB"), "--genesis", next.Genesis)
 	return moved, []string{"move", "--from", old.Genesis, "--proofs", filepath.Join(t.TempDir(), "proofs")}
 }
 
@@ -176,7 +176,7 @@ func TestMoveDoesNotPassOffAGapAsAWholeCollection(t *testing.T) {
 	}
 	moved.exits(absent, "get", "letter")
 	// Whether the last handover had ended when the stewards died is a matter of chance, so the move may still be unsure.
-	if r := lanternpost(moved.home, nil, append(move, "--accept-gap")...); !strings.Contains(r.stderr, "gap") || strings.Contains(r.stderr, "--accept-gap") {
+	if r := lanternpost(moved.home, nil, append(move, "--accept-gap", "--publish-unsure")...); !strings.Contains(r.stderr, "gap") || strings.Contains(r.stderr, "--accept-gap") {
 		t.Errorf("with the owner's consent: %v", r)
 	}
 	if r := moved.exits(done, "get", "letter"); r.stdout != "draft" {
@@ -202,6 +202,39 @@ func TestMoveDoesNotTakeEmptiedMembersAndOneThatMissedAWriteForTheWholeCohort(t 
 	first := lanternpost(moved.home, nil, move...)
 	if r := lanternpost(moved.home, nil, "get", "deed"); first.code == done && r.stdout != "the only deed" {
 		t.Errorf("move gave %v\nbut the deed, which two honest peers still hold, gives %v", first, r)
+	}
+}
+
+// Two members are off while a block is deleted and pruned, and they alone are left.
+func TestAMoveThatReachesOnlyMembersWhoMissedAPruneSavesAndPublishesNothing(t *testing.T) {
+	slow.Test(t)
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	saveText(t, old, "diary", "a secret")
+	peers, owner := old.withRole("peer"), script{t, old, old.Home}
+	old.kill(peers[:2]...)
+	var deleted struct{ Revision string }
+	must(t, owner.exits(done, "delete", "diary", "--json").decode(&deleted))
+	owner.exits(done, "prune", "diary", "--keep-from", deleted.Revision)
+	old.kill(old.withRole("steward")...)
+	old.kill(peers[2:]...)
+	old.start(peers[:2]...)
+
+	var saved []string
+	eventually(t, "the move saves what it finds", func() error {
+		r := lanternpost(moved.home, nil, move...)
+		if saved, _ = filepath.Glob(filepath.Join(move[len(move)-1], "*.bytes")); r.code != refused || len(saved) != 1 || !strings.Contains(r.stderr, "--publish-unsure") {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	moved.exits(absent, "get", "diary")
+	moved.exits(done, "verify", "--genesis", old.Genesis, strings.TrimSuffix(saved[0], ".bytes")+".proof", saved[0])
+	moved.exits(refused, append(move, "--accept-gap", "--accept-handover", "--accept-unanchored")...)
+	moved.exits(absent, "get", "diary")
+	moved.exits(refused, append(move, "--publish-unsure")...)
+	if r := moved.exits(done, "get", "diary"); r.stdout != "a secret" {
+		t.Errorf("with the owner's consent, the diary reads %q", r.stdout)
 	}
 }
 
@@ -416,7 +449,7 @@ func TestAMoveWithAnotherKeyDoesNotSucceed(t *testing.T) {
 	moved, move := successorOf(t, old)
 	saveText(t, old, "deed", "the only deed")
 	must(t, os.RemoveAll(moved.home))
-	moved.exits(done, "register", moved.net.asOwner("invite", "collection"), "--genesis", moved.net.Genesis)
+	moved.exits(done, "register", moved.net.asOwner("invite", "collection", "--quota", "10GB"), "--genesis", moved.net.Genesis)
 	var r result
 	eventually(t, "the old cohort vouches for its lists", func() error {
 		if r = lanternpost(moved.home, nil, append(move, "--accept-handover")...); r.code == refused {

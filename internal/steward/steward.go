@@ -4,16 +4,18 @@
 // what touches the world: it answers peers from memory, watches for silence,
 // gathers signatures on epochs, folds stamps, and audits the accused.
 //
-// Its folder holds the files identity.key, genesis.json, epochs, marks, marks.spare and witnessed, and the folders
+// Its folder holds the files identity.key, genesis.json, epochs, marks, marks.log and witnessed, and the folders
 // consensus and epoch log. While the other stewards have the ledger, only the key is irreplaceable:
 // the rest comes from those stewards.
 package steward
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/base/release"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
@@ -40,8 +43,9 @@ const maxConnections = 1 << 16
 type Config struct {
 	Dir              string
 	Genesis          *proof.Genesis
-	Listen, Announce []string // multiaddrs
-	ConsensusListen  string   // host:port; by default the one in the genesis
+	Listen, Announce []string    // multiaddrs
+	ConsensusListen  string      // host:port; by default the one in the genesis
+	Without          []proof.Key // see comet.Config
 	Log              *slog.Logger
 	Metrics          prometheus.Registerer
 
@@ -81,7 +85,7 @@ type steward struct {
 	endorser    *endorser
 	peerServer  *stewardship.Server
 	markKeeping markKeeping
-	lacksRoom   atomic.Bool // see watchRoom
+	roomFound   atomic.Pointer[time.Time] // see watchRoom
 	witness     *home.Witness
 	successions successionFile
 	testified   *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
@@ -96,6 +100,7 @@ type steward struct {
 	recalls     sync.WaitGroup // the tasks that fetch other stewards' marks
 	epochLog    epochlog.Dir
 	spent       atomic.Pointer[wire.Spent]
+	lastCount   atomic.Pointer[count]
 	seated      chan seating // peers to nudge
 }
 
@@ -132,6 +137,7 @@ func Run(ctx context.Context, c Config) error {
 	caller := c.WrapCaller(node)
 	s, err := open(ctx, c, identity, caller)
 	for ; comet.DiskFull(err); s, err = open(ctx, c, identity, caller) {
+		node.Serve(rpc.HandlerFunc(refuseForWantOfRoom))
 		if comet.AwaitRoom(ctx, c.Dir, c.Log); ctx.Err() != nil {
 			return nil
 		}
@@ -160,6 +166,10 @@ func Run(ctx context.Context, c Config) error {
 	stop()
 	tasks.Wait()
 	s.recalls.Wait()
+	s.markKeeping.files.close()
+	if outgrown := ledger.Query(s.read, (*ledger.State).Outgrown); outgrown != nil && err != nil {
+		return outgrown // in its own words, which consensus does not always pass on
+	}
 	return err
 }
 
@@ -178,6 +188,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		bridgers:    flow.NewRateLimit(timing.Stamp.Std()/2, 4),
 		markListers: flow.NewRateLimit(timing.Heartbeat.Std()/16, 256), // a burst is enough for all the pages twice
 		epochLog:    epochlog.Dir(filepath.Join(c.Dir, "annals")),
+		markKeeping: markKeeping{files: markFiles{dir: c.Dir}, wake: make(chan struct{}, 1)},
 		seated:      make(chan seating, 64),
 	}
 	s.successions.dir, s.successions.verifier = c.Dir, s.verifier
@@ -186,7 +197,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	s.peerServer = stewardship.New(stewardship.Config{
 		ID: identity.Key(), Verifier: s.verifier, Marks: loadMarks(c.Dir), Read: s.read, CaughtUp: s.replica.caughtUp.Load,
 		SignedEpoch: s.signedEpoch, Spent: s.spent.Load, Now: time.Now, LastBlock: func() time.Time { return s.replica.appliedAt },
-		MarksUnsaved: s.markKeeping.hasFailed,
+		MarksUnsaved: s.markKeeping.hasFailed, Release: release.Name(),
 	})
 	if s.ConsensusListen == "" {
 		seat := s.seat()
@@ -194,6 +205,9 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 			return nil, fmt.Errorf("the genesis lists no serving steward %v; a newcomer must be told where to listen for consensus", identity.Key())
 		}
 		s.ConsensusListen = s.verifier.Council()[seat].Consensus
+	}
+	if err := s.checkWithout(); err != nil {
+		return nil, err
 	}
 	var err error
 	if s.endorser, err = openEndorser(filepath.Join(c.Dir, "epochs"), identity, s.verifier, c.Log); err != nil {
@@ -207,7 +221,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	}
 	consensus := comet.Config{
 		Dir: filepath.Join(c.Dir, "consensus"), Identity: identity, Listen: s.ConsensusListen,
-		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, Vouched: s.vouched, CheckpointBytes: c.CheckpointBytes,
+		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, Without: c.Without, CheckpointBytes: c.CheckpointBytes,
 	}
 	if home.Unused(c.Dir) {
 		consensus.Found = func() error { return home.MarkUsed(c.Dir) }
@@ -215,6 +229,23 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	s.engine = comet.New(consensus, machine{s})
 	s.metrics = newMetrics(s)
 	return s, nil
+}
+
+// ErrWithout is wrapped by Run's error if Config.Without names an id that is no other steward's.
+var ErrWithout = errors.New("--without must name another steward")
+
+// checkWithout refuses a mistyped id. It lets one pass that has been voted out since, so that the steward still starts.
+func (s *steward) checkWithout() error {
+	for _, id := range s.Without {
+		served := s.Genesis.Stewards.Seat(id) >= 0 || slices.ContainsFunc(s.verifier.Successions(), func(c proof.Succession) bool { return c.Stewards.Seat(id) >= 0 })
+		if id == s.identity.Key() {
+			return fmt.Errorf("%w, and %v is this one", ErrWithout, id)
+		} else if !served {
+			return fmt.Errorf("%w, and the genesis file has none with the id %v", ErrWithout, id)
+		}
+		s.Log.Warn("this steward will not wait for another, as --without says; that is safe only while the other is off", "steward", id)
+	}
+	return nil
 }
 
 // seat returns this steward's place in the council, or -1.

@@ -15,7 +15,7 @@ import (
 
 func init() {
 	define[Heartbeat](100, Control, small+witnessedBytes)
-	define[Lease](101, Control, 128*small)
+	define[Lease](101, Control, 192*small)
 	define[Nudge](102, Control, small)
 	define[FetchSeat](103, Control, small)
 	define[Seat](104, Control, large)
@@ -24,7 +24,7 @@ func init() {
 	define[Collections](107, Control, large)
 	define[FetchCollection](108, Control, small)
 	define[Stamp](109, Repair, small)
-	define[Stamped](110, Repair, 8*small)
+	define[Stamped](110, Repair, 32*small)
 	define[AskLedger](113, Read, small+witnessedBytes)
 	define[Ledger](114, Read, 256*small)
 	define[ListPeers](115, Repair, small)
@@ -45,6 +45,7 @@ type Heartbeat struct {
 	MarkSigned proof.Signature // by the sender, over the mark's Digest
 	Witnessed  Witnessed       // by which stewards who came back from backups find that out
 	Clock      proof.Time      // the sender's wall clock, by which a steward checks a leap of its own; zero if it tells none
+	Runs       Program         // a sender that is too old for the network is told the level, and counts as silent
 
 	After *proof.Prefix // asks for the seats after this one, when the last reply was full
 }
@@ -56,6 +57,7 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	m.MarkSigned.Code(c)
 	m.Witnessed.Code(c)
 	codec.Uint(c, &m.Clock)
+	m.Runs.Code(c)
 	codec.Optional(c, &m.After)
 }
 
@@ -115,6 +117,8 @@ const (
 // lease on a term for Timing.Lease from when it sent heartbeats to which a
 // quorum of the council replied with that term Leased.
 type Lease struct {
+	Level       record.Level       // in force
+	NextLevel   record.Level       // agreed on, if any
 	Epoch       proof.Term         // the newest
 	Directory   proof.Term         // the newest edition
 	Registry    uint64             // the registry's version
@@ -128,6 +132,8 @@ type Lease struct {
 }
 
 func (m *Lease) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Level)
+	codec.Uint(c, &m.NextLevel)
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Directory)
 	codec.Uint(c, &m.Registry)
@@ -159,6 +165,9 @@ type SeatLease struct {
 
 	// Addrs stands for the members' addresses. A member whose route has others fetches it again.
 	Addrs AddrsDigest
+
+	// Horizons has, for each half of Prefix, the oldest term whose proofs may still be stamped.
+	Horizons [2]proof.Term
 }
 
 func (s *SeatLease) Code(c *codec.Coder) {
@@ -168,6 +177,8 @@ func (s *SeatLease) Code(c *codec.Coder) {
 	s.Progress.Code(c)
 	codec.Uint(c, &s.Bare)
 	c.Fixed(s.Addrs[:])
+	codec.Uint(c, &s.Horizons[0])
+	codec.Uint(c, &s.Horizons[1])
 }
 
 // AskLeases asks a steward when the leases that it granted to some members on
@@ -287,23 +298,32 @@ func (m *Collections) Code(c *codec.Coder) {
 // The reply is Stamped. Only admitted peers may ask, each for about StampsPerRound
 // new roots in a Timing.Stamp; asking again about a root is free.
 type Stamp struct {
-	Root proof.Hash
+	Root   proof.Hash
+	Blocks []proof.BlockID // whose horizons are wanted
 }
+
+// MaxHorizons bounds the horizons in one message. A peer that needs more asks again.
+const MaxHorizons = 16
 
 // StampsPerRound limits what one peer can have stamped.
 const StampsPerRound = 32
 
-func (m *Stamp) Code(c *codec.Coder) { m.Root.Code(c) }
+func (m *Stamp) Code(c *codec.Coder) {
+	m.Root.Code(c)
+	codec.List(c, &m.Blocks, MaxHorizons)
+}
 
 // Stamped has the stamp, or else says when to ask the same steward again.
-// A proof's own stamp is this one, with its path to Root joined to Stamp.Path.
+// A proof's own stamp is this one, with its path to Root joined to Stamp.Path, and with its block's horizon.
 type Stamped struct {
-	Stamp *proof.Stamp // with Root as its leaf
-	Wait  time.Duration
+	Stamp    *proof.Stamp    // with Root as its leaf
+	Horizons []proof.Horizon // of the Blocks, in the stamp's epoch
+	Wait     time.Duration
 }
 
 func (m *Stamped) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Stamp)
+	codec.List(c, &m.Horizons, MaxHorizons)
 	codec.Uint(c, &m.Wait)
 }
 
@@ -312,10 +332,12 @@ func (m *Stamped) Code(c *codec.Coder) {
 type AskLedger struct {
 	AfterReport  uint64
 	Equivocation Witnessed // if the sender has seen one
+	WithLevels   bool
 }
 
 func (m *AskLedger) Code(c *codec.Coder) {
 	codec.Uint(c, &m.AfterReport)
+	c.Bool(&m.WithLevels)
 	m.Equivocation.Code(c)
 }
 
@@ -333,8 +355,12 @@ type Ledger struct {
 	Stalled time.Duration
 	// Unheard counts the peers that the ledger takes for live, and that this steward does not hear.
 	Unheard int
+	// Without is the stewards whose answers this one has done without since its start, on its operator's word.
+	Without Stewards
 	// Equivocation is two epochs of one number, if this steward has seen any.
 	Equivocation Witnessed
+	// Levels is set if it was asked for.
+	Levels *LevelReport
 }
 
 func (m *Ledger) Code(c *codec.Coder) {
@@ -345,6 +371,8 @@ func (m *Ledger) Code(c *codec.Coder) {
 	c.Bool(&m.More)
 	codec.Uint(c, &m.Stalled)
 	codec.Uint(c, &m.Unheard)
+	m.Without.Code(c)
+	codec.Optional(c, &m.Levels)
 }
 
 // ListPeers asks for the peers whose ids are above After, in order. The reply is Peers.

@@ -17,12 +17,13 @@ import (
 type lsCommand struct {
 	Name string `arg:"" optional:"" help:"A folder whose files to list."`
 	versionFlag
+	caveatFlag
 }
 
 // A list in JSON has its caveats in each of its items. So one that has no item, and may lack some, is refused.
 func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 	if cmd.Name != "" {
-		return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
+		return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
 			if g.JSON {
 				return cmd.listFilesAsJSON(ctx, folder)
 			}
@@ -38,14 +39,14 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 			return err
 		}
 		warnOfList(list)
-		return g.printFolders(list)
+		return cmd.delivered(g.printFolders(list), list.Caveat())
 	})
 }
 
 // doubts returns a folder's caveats, or nil if there is nothing to beware of.
 func (cmd *lsCommand) doubts(folder *archive.Folder) *caveats {
 	c := describeFolder(folder).caveats
-	if (c.Fresh || !cmd.Revision.IsZero()) && c.Anchored && !c.Forked && !c.Gap {
+	if (c.Fresh || !cmd.Revision.IsZero()) && (c.Anchored || c.Undated) && !c.Forked && !c.Gap {
 		return nil
 	}
 	return c
@@ -60,11 +61,14 @@ func warnOfList(list *archive.List) {
 	for _, name := range list.Unread {
 		warn("%q is left out: its newest revision may have been lost", name)
 	}
+	for _, name := range list.Unanswered {
+		warn("%q is left out: its newest revision could not be read", name)
+	}
 	for _, name := range list.Newer {
 		warn("%q is left out: it has a newer format than this program knows, so upgrade", name)
 	}
 	for _, f := range list.Folders {
-		b := client.Block{Revision: f.Revision, Fresh: f.Fresh, Anchored: f.Anchored, Forked: f.Forked, Gap: f.Gap}
+		b := client.Block{Revision: f.Revision, Fresh: f.Fresh, Anchored: f.Anchored, Undated: f.Undated, Forked: f.Forked, Gap: f.Gap}
 		for _, doubt := range doubtsOf(&b, revision{}) {
 			warn("%q: %s", f.Name, doubt)
 		}

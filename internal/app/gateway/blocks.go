@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -84,11 +85,22 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		return fmt.Errorf("%w: a write is always of the whole block, and cannot name a revision; If-Match makes it conditional", client.ErrBadInput)
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallLimit))
+	if coding := strings.Join(r.Header["Content-Encoding"], ","); r.Method == http.MethodPut && coding != "" && !strings.EqualFold(coding, "identity") {
+		w.Header().Set("Accept-Encoding", "identity")
+		return errEncoded
+	}
 	data, err := readBody(r)
 	if err != nil {
 		return err
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Time{}) // or it would cancel a write that is under way
+	if r.Method == http.MethodPut && !r.URL.Query().Has("replace") && r.Header.Get("If-None-Match") != "*" {
+		if _, _, err := archive.New(c, g.Timeout).CheckNoFolder(r.Context(), name); errors.Is(err, archive.ErrWouldReplace) {
+			return fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
+		} else if err != nil {
+			return err
+		}
+	}
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
 	b, err := writeIf(ctx, r.Header, c, name, func(o client.PutOptions) (*client.Block, error) {

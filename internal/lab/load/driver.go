@@ -191,7 +191,7 @@ func (d *Driver) readNewest(ctx context.Context, u *user, r *Result, block proof
 
 func (d *Driver) read(ctx context.Context, u *user, r *Result, options client.GetOptions) {
 	r.Start = time.Since(d.Origin)
-	b, err := u.Get(ctx, r.Name, options)
+	b, err := u.AllowCaveats().Get(ctx, r.Name, options)
 	r.End = time.Since(d.Origin)
 	r.Outcome, r.Err = OutcomeOf(err), err
 	r.Gap = errors.Is(err, client.ErrGap) || err == nil && b.Gap
@@ -224,7 +224,7 @@ func (d *Driver) write(ctx context.Context, u *user, r *Result, data []byte, opt
 
 // verify records an answer, and checks it again without taking the client's word.
 func (d *Driver) verify(r *Result, b *client.Block, data []byte) {
-	r.Revision, r.Fresh, r.Anchored, r.Forked = RevisionOf(b.Revision), b.Fresh, b.Anchored, b.Forked
+	r.Revision, r.Fresh, r.Anchored, r.Forked = RevisionOf(b.Revision), b.Fresh, !b.Unanchored(), b.Forked
 	if b.Proof == nil {
 		return
 	}

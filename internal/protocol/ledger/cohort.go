@@ -39,20 +39,23 @@ type seat struct {
 	forced       bool       // its last holder was lost, or has had it back
 	bare         bool       // its member is a stand-in, which fetches no bytes
 	line         []holder   // who has copied its bytes; never changed in place
+	dated        proof.Term // its member needs no more stamps for the terms before this one
 }
 
 func (c *cohort) prefix() proof.Prefix { return c.charter.Prefix }
 func (c *cohort) isReady() bool        { return c.readyAt != 0 }
 
-// oldMembers returns the members of the terms that c is taking over from, or none once it is ready.
-func (c *cohort) oldMembers() (ids []proof.Key) {
+// oldTerms returns the charters that c is taking over from, or none once it is ready.
+func (c *cohort) oldTerms() []*Charter {
 	if c.isReady() {
 		return nil
 	}
-	for _, ch := range c.past {
-		if ch.Term < c.charter.Since {
-			continue
-		}
+	return slices.DeleteFunc(slices.Clone(c.past), func(ch *Charter) bool { return ch.Term < c.charter.Since })
+}
+
+// oldMembers returns the members of those.
+func (c *cohort) oldMembers() (ids []proof.Key) {
+	for _, ch := range c.oldTerms() {
 		for _, m := range ch.Members {
 			ids = append(ids, m.ID)
 		}
@@ -193,7 +196,7 @@ func (s *State) draft(prefix proof.Prefix, seats []seat) *Charter {
 	}
 	return &Charter{Charter: proof.Charter{
 		Network: s.genesis.Network, Prefix: prefix, Term: s.nextTerm(), Since: s.nextTerm(),
-		Expires: s.expiry(), Members: members,
+		Expires: s.expiry(), Closes: s.Level() >= record.Level5, Members: members,
 	}}
 }
 

@@ -14,6 +14,7 @@ import (
 	"fmt"
 
 	"lanternpost.org/lanternpost/internal/protocol/directory"
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -39,6 +40,7 @@ type State struct {
 	verifier *proof.Verifier
 
 	hash     proof.Hash
+	levels   record.Levels
 	clock    clock
 	calendar calendar
 	history  history
@@ -60,6 +62,8 @@ type State struct {
 	incomplete   map[proof.Prefix]*cohort
 	concentrated int // cohorts in which one operator has more than f seats
 	queues       [needs]queue
+
+	horizons horizon.Table
 
 	editor      *directory.Editor
 	editionPath proof.Path
@@ -86,6 +90,7 @@ func New(g *proof.Genesis) *State {
 		timing:      &g.Timing,
 		verifier:    proof.NewVerifier(&founding, 64),
 		hash:        g.Network,
+		levels:      record.Levels{Now: record.FirstLevel(g)},
 		clock:       clock{up: 1},
 		history:     history{users: make(map[proof.Term]int)},
 		beacon:      beacon{seed: g.Network},
@@ -106,7 +111,10 @@ func (s *State) Hash() proof.Hash { return s.hash }
 
 // Begin starts a block at a running time: one that advances as time passes, and
 // does not step when wall clocks do. It never runs backwards, whatever now says.
-func (s *State) Begin(now proof.Time) { s.followWall(s.clock.advance(now, s.timing)) }
+func (s *State) Begin(now proof.Time) {
+	s.followWall(s.clock.advance(now, s.timing))
+	s.rise()
+}
 
 // Check reports whether Apply would accept tx now.
 func (s *State) Check(tx record.Checked) error {
@@ -171,6 +179,9 @@ type change func()
 // prepare judges a transaction without changing anything.
 func (s *State) prepare(checked record.Checked) (change, error) {
 	tx := checked.Tx()
+	if err := s.require(tx.Body.Kind().Level()); err != nil {
+		return nil, err
+	}
 	switch body := tx.Body.(type) {
 	case *record.Enrol:
 		return s.enrol(tx.Sender, body, checked.Hash())
@@ -180,6 +191,8 @@ func (s *State) prepare(checked record.Checked) (change, error) {
 		return s.depart(tx.Sender, body)
 	case *record.Ready:
 		return s.ready(tx.Sender, body)
+	case *record.Dated:
+		return s.dated(tx.Sender, body)
 	case *record.Register:
 		return s.register(tx.Sender, body)
 	case *record.Cancel:

@@ -73,6 +73,11 @@ func newNetwork(t testing.TB, peers int, options ...func(*proof.Genesis)) *netwo
 	return n
 }
 
+// atLevel founds the network at a level. Without it, that is the newest.
+func atLevel(level record.Level) func(*proof.Genesis) {
+	return func(g *proof.Genesis) { g.Rules = int(level) }
+}
+
 func public(g *proof.Genesis) { g.Timing = proof.PublicTiming() }
 
 func (n *network) invite(offer record.Offer) *record.Token {
@@ -85,7 +90,7 @@ func (n *network) send(from proof.Secret, body record.Body) {
 }
 
 func (n *network) sign(from proof.Secret, body record.Body) *record.Tx {
-	if body.Kind() < record.KindObserve {
+	if body.Kind() < record.KindObserve || body.Kind() == record.KindDated {
 		return record.Sign(n.g.Network, from, body)
 	}
 	n.serial++

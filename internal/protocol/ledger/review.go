@@ -57,6 +57,7 @@ func (s *State) review(c *cohort) {
 	returned := r.giveBack()
 	replaced := r.replaceLost() && r.hasTurn() || returned
 	replaced = replaced || r.replaceFull()
+	replaced = r.relieveFull() || replaced
 	if countLive(r.seats) < s.genesis.Threshold {
 		return // until a member returns or a peer joins
 	}
@@ -157,15 +158,16 @@ func (r *review) replaceFull() (replaced bool) {
 func (c *cohort) voters() int { return bits.OnesCount16(c.present() & c.ready) }
 
 // replaceLost gives away the seats of absent and evicted members. The merely silent keep theirs,
-// unless the cohort cannot spare another member.
+// unless the cohort cannot spare another member. If that is only for want of room, the heir must have some.
 func (r *review) replaceLost() (replaced bool) {
-	endangered := countLive(r.seats) <= r.genesis.Threshold && r.outage.phase != dark
+	endangered := r.writers(r.seats) <= r.genesis.Threshold && r.outage.phase != dark
+	onlyCramped := countLive(r.seats) > r.genesis.Threshold
 	for i, st := range r.seats {
-		lost := st.Presence == record.Absent || st.Presence == record.Evicted || endangered && r.missed(st.peer)
-		if !lost {
+		lost := st.Presence == record.Absent || st.Presence == record.Evicted
+		if !lost && !(endangered && r.missed(st.peer)) {
 			continue
 		}
-		if p := r.heir(r.prefix(), r.seats, i); p != nil {
+		if p := r.heir(r.prefix(), r.seats, i); p != nil && (lost || !onlyCramped || !p.Full) {
 			r.seats[i], replaced = r.pass(r.prefix(), st, p), true
 			r.seats[i].forced = true
 		}
@@ -274,11 +276,13 @@ func (r *review) halfSpent() bool {
 // outdated reports whether the charter is from before a succession, or a pardon of one of its members.
 // What is saved under the first would turn unanchored once the old stewards have gone, since members
 // and writers have it without a bridge. Under the second, that member could not be evicted for a fork.
+// So is one from level 4 at a later level, since no horizon can close it.
 func (r *review) outdated() bool {
 	all := r.Successions()
 	inherited := len(all) > 0 && r.charter.Term < all[len(all)-1].From
 	pardoned := func(st seat) bool { return r.charter.Term <= st.absolved }
-	return r.isReady() && (inherited || slices.ContainsFunc(r.cohort.seats, pardoned))
+	unclosable := !r.charter.Closes && r.Level() >= record.Level5
+	return r.isReady() && (inherited || unclosable || slices.ContainsFunc(r.cohort.seats, pardoned))
 }
 
 // rekeyed reports whether a term should start for the sake of restarted members.

@@ -31,6 +31,8 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.serveCompare(from, m))
 	case *wire.FetchProofs:
 		return reply(r.serveProofs(m))
+	case *wire.FetchStamped:
+		return r.serveStamped(m)
 	case *wire.Salvage:
 		return reply(r.serveSalvage(m))
 	case *wire.FetchOrders:
@@ -48,6 +50,8 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.serveBlocks(m))
 	case *wire.CopyPiece:
 		return reply(r.servePiece(m))
+	case *wire.AskSample:
+		return reply(r.serveSample(m))
 	case *wire.Challenge:
 		return reply(r.serveChallenge(m))
 	case *wire.Errand:
