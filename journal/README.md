@@ -16,7 +16,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | membership | [seating](seating.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [audits](audits.md), [the store](store.md), [restored backups](backups.md) |
 | the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
-| load | [at a server](load.md), [at a caller](calling-load.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
+| load | [at a server](load.md), [at a caller](calling-load.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md) |
 | operators | [one verdict, and true causes](verdict.md), [showing that a copy exists](holding.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
 | checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [reviews](review.md) |

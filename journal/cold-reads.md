@@ -81,6 +81,23 @@ So a code would gain up to 45 ms at the median, but could not meet the bound of 
 - A timeout used to ask for everything again, so it needed a web of rules to tell a lost answer from a queued one. It now asks for the last four fragments, as TCP's tail loss probe does, and their arrival shows what else is lost.
 - The server paces a flight, since one piece is more than the router of an 8 Mbit/s line holds.
 
+## Where UDP is dropped
+
+Each path used to be given up by itself: one at a time while none had answered, and after half a second each once a dial had worked. A read took 5.8 s, and was unconfirmed, since it had stopped waiting for the members by then.
+
+The fault is in the client's line, so the finding is now the client's. After 250 ms in which nothing has answered, it tries one target by stream, and further ones ever more seldom. Its datagrams go on meanwhile, so a slow network costs only a few dials.
+If a stream is answered before any datagram, every call turns to streams. Probes go on, and one answer ends that. A file beside the home's routes carries the finding to the next run. A client that has had answers waits 500 ms, and for three silent targets.
+
+| ms, at a round trip of 50 ms; 28 peers; one run | with UDP | dropped: first call | dropped: a cohort that is new to it | dropped: the same block again |
+|---|---|---|---|---|
+| `get` | 141 | 741 | 465 to 489 | 271 |
+| `put` of 4 bytes | 410 to 465 | 1,086 | 835 | 576 |
+| the Go client's `Get` | 104 | 701 | 107 | 53 |
+| its `Put` | 265 | 936 | 261 to 367 | 108 |
+
+Every read was confirmed. What is left for a new process is TCP's and libp2p's handshakes. We did not build a race of both ways for every call, which would cost each reader those handshakes.
+A peer whose own UDP is dropped still costs a new client half a second, if that client needs it.
+
 ## What was deleted
 
 - The switch from datagrams to streams under load, with its seven constants (in `9ffb3a7`). Streams suffer on lossy lines, and passed the shaper by. With eight readers to a client, 512 KB cost 1.5 to 1.8 CPU-ms without the switch, and 1.8 to 2.0 with it.

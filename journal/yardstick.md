@@ -27,10 +27,18 @@ The line calculates every packet's times from when it was sent. So a late wake-u
 **A check against real machines.** With cold readers, no liars and 30 peers, one run of `town` gave a p50 and p99 of 116 and 158 ms up to 64 KB, and 150 and 250 ms above.
 One run on 60 machines with a peer each had given 115 and 160, and 154 and 266. We have no such check of `home` or `world`.
 
+## A late line voids the run
+
+We used to report the line's lateness and leave it to the reader, and `yardstick.sh` ran three networks side by side. The line was then seconds late in 14 runs of 18, and a quarter or more of their reads missed.
+So the script runs one at a time, and a run is void if its probes were over 20 ms late at p99, or over 100 ms at p99.9.
+
+Four runs of `world` alone on 32 cores had 4.4 to 6.2 ms at p99 and 8 to 27 at p99.9, so the bounds leave over three times as much. We chose them by judgement, and did not measure how much a lateness just inside them adds to a read.
+CI plays the scenarios on a busy machine. To excuse a void run there by its message would have been fragile, and to let the lab guess from `--cores` would have let small runs give false figures. So CI says `--untimed`.
+
 ## What failed, and our wrong guesses
 
 - We expected the old product to be slow in `home` and `world`, but to pass. We first allowed repair five minutes, and it had not ended when we stopped those runs, two and four minutes after the storm. The runs now stop in about four minutes whatever repair does.
 - Founding took 38 s, most of it waiting for a heartbeat to tell the peers of the owner's collection. Registering before the peers start made it 5 s.
 - A missed read has no size, so every miss used to count among the small reads. It now counts under the size that it should have returned.
 - Sixty peers do not fit on four cores: the line's p99 was 340 ms. Half of the lab's own processor time goes on passing packets. A busy host does the same harm, and spoiled two rounds of our measurements.
-- One run of `world` reported 53 violations, and our summary had kept only their number. We could not reproduce them. The summary now names the promises.
+- One run of `world` reported 53 violations, and our summary had kept only their number. The summary now names the promises, and [later runs showed the likely cause](many-reads.md).

@@ -92,7 +92,7 @@ func TestOnlyHeavyLossClosesTheSharedWindow(t *testing.T) {
 // A third of the fragments are lost at the senders, and each round trip of 100 ms brings what our own line can carry of the rest.
 func TestLossAtTheSendersLeavesTheSharedWindowAsWideAsOurOwnLine(t *testing.T) {
 	const trip = 100 * time.Millisecond
-	for carries, want := range map[int][2]int{10: {leastSharedWindow, 70}, 5000: {1500, 2000}} {
+	for carries, want := range map[int][2]int{10: {leastSharedWindow, 70}, 5000: {7400, 7600}} {
 		w, now := newSharedWindow(2000), epoch
 		for range 100 {
 			now = now.Add(trip)
