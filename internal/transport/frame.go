@@ -83,10 +83,13 @@ func numbered(frame []byte, call uint32) []byte {
 // readHeader reads up to a frame's message. The sender picks the length, so it
 // is checked against the kind of message before anything is allocated.
 func readHeader(r *bufio.Reader) (header, error) {
-	b, err := r.Peek(headerBytes + 1)
-	if len(b) > 0 && b[0] != wire.Version {
+	// A node of another version sends this byte and no more.
+	if b, err := r.Peek(1); err != nil {
+		return header{}, err
+	} else if b[0] != wire.Version {
 		return header{}, fmt.Errorf("%w: that node speaks version %d of the protocol, and this program version %d", errVersion, b[0], wire.Version)
 	}
+	b, err := r.Peek(headerBytes + 1)
 	if err != nil {
 		return header{}, err
 	}

@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -85,6 +87,18 @@ func TestACallerOfAnotherVersionIsToldSo(t *testing.T) {
 	}
 	if _, _, err := readFrame(bufio.NewReader(bytes.NewReader([]byte{wire.Version + 1}))); !errors.Is(err, errVersion) {
 		t.Errorf("such an answer is taken for %v", err)
+	}
+}
+
+// Such a node sends its version alone, and then waits for the caller to hang up.
+func TestACallerSeesAnotherVersionWithoutWaitingForMore(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	go far.Write([]byte{wire.Version - 1})
+	deadline := time.Now().Add(patience)
+	must(t, near.SetReadDeadline(deadline))
+	if _, err := readHeader(bufio.NewReader(near)); !errors.Is(err, errVersion) || time.Now().After(deadline) {
+		t.Errorf("with %v left, the answer is taken for %v", time.Until(deadline), err)
 	}
 }
 
