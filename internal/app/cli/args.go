@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
 	"reflect"
+	"regexp"
 	"strings"
 	"time"
 
@@ -50,6 +52,19 @@ func (s *size) UnmarshalText(text []byte) error {
 	}
 	*s = size(n)
 	return nil
+}
+
+// A bandwidth is a size for each second.
+type bandwidth size
+
+// inBits matches the units in which lines are sold, such as Mb, Mbps and Mbit/s. The first would pass for eight times as much.
+var inBits = regexp.MustCompile(`[KMGT]i?b$|(?i:bps|bit)`)
+
+func (b *bandwidth) UnmarshalText(text []byte) error {
+	if inBits.Match(bytes.TrimSpace(text)) {
+		return fmt.Errorf("bad bandwidth %q: that unit may mean bits; give bytes a second, as in 1.25MB for 10 Mbit/s", text)
+	}
+	return (*size)(b).UnmarshalText(text)
 }
 
 // A quota is a size that cannot be given as zero, which would mean no limit.

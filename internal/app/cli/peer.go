@@ -33,7 +33,7 @@ type peerFlags struct {
 	// MaxBandwidth caps what the peer sends, for reads, repair, votes and relaying. The gain to a household was not measured. It is
 	// off because the peer otherwise follows the uplink that it measures, and under a limit readers are sent elsewhere and repair
 	// slows. Give it when the peer may have only a part of the line. See journal/volunteers.md.
-	MaxBandwidth *size `placeholder:"SIZE" help:"The most to send in a second, such as 2MB, or 0 for no limit. The peer remembers it too."`
+	MaxBandwidth *bandwidth `placeholder:"SIZE" help:"The most to send in a second, such as 2MB, or 0 for no limit. The peer remembers it too."`
 	// NoPortMapping keeps a hidden peer from asking the router anything: with it, the router saw no packet of UPnP or NAT-PMP. It
 	// is off because a peer that stays hidden gets no datagrams, so cold reads of it are slow, and by UPnP one was reachable
 	// directly after 5 to 14 s. Give it where a program may not open ports in the router. See journal/nat.md.
@@ -64,7 +64,7 @@ const minDisk, minBandwidth size = 16e6, 100e3
 
 func (f *peerFlags) Validate() error {
 	below := func(given *size, least size) bool { return given != nil && *given != 0 && *given < least }
-	if below(f.MaxDisk, minDisk) || below(f.MaxBandwidth, minBandwidth) {
+	if below(f.MaxDisk, minDisk) || below((*size)(f.MaxBandwidth), minBandwidth) {
 		return errors.New("a peer needs a --max-disk of at least 16MB, and a --max-bandwidth of at least 100kB")
 	}
 	return nil
