@@ -35,6 +35,7 @@ A WebDAV listing has each size and time in it, so there is no request for a sing
 - It passes over an href that is not below the URL that it asked for. Behind a proxy that strips a prefix, the whole paths that RFC 4918 asks for would empty the mirror. So it gets relative hrefs. Other clients get whole paths, with `X-Forwarded-Prefix` before them.
 - With its default vendor it compares only sizes. `--webdav-vendor owncloud` makes it compare times too, so that is in the command that we give.
 - A name with a control character, such as macOS's `Icon\r`, does not match its own copy, so the second run deleted it and exited with 0. Plain HTTP had that fault too. `--webdav-encoding Slash,Dot` cures it. With that, a name that has `‛` gives an error, where it had been deleted too.
+- Of two names that differ only in how an accent is encoded, it copied one and exited with 0. `--no-unicode-normalization` cures it.
 - It prints a refusal's status line and not its body, so the advice is in the status line.
 
 ## What is left

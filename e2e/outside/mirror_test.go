@@ -61,7 +61,7 @@ func (n *network) publish(files texts, names ...string) {
 // Only a file that has changed may be left in the backup folder instead, and only along with an error.
 func syncMirror(t *testing.T, what, address string, mirror, source texts, flags ...string) error {
 	dir, backup := mirror.write(t), t.TempDir()
-	args := []string{"sync", "--config", "", "--retries", "1", "--low-level-retries", "1", "--webdav-url", address, "--webdav-vendor", "owncloud", "--webdav-encoding", "Slash,Dot", "--backup-dir", backup, ":webdav:", dir}
+	args := []string{"sync", "--config", "", "--retries", "1", "--low-level-retries", "1", "--webdav-url", address, "--webdav-vendor", "owncloud", "--webdav-encoding", "Slash,Dot", "--no-unicode-normalization", "--backup-dir", backup, ":webdav:", dir}
 	output, err := exec.Command("rclone", append(args, flags...)...).CombinedOutput()
 	if _, ran := err.(*exec.ExitError); err != nil && !ran {
 		t.Fatal(err)

@@ -28,8 +28,9 @@ const (
 
 	// Only with a vendor such as this does rclone compare times. Without, it misses a change that keeps a file's size.
 	// Without the encoding, every second run deletes a file whose name has a control character.
+	// If it normalizes, it copies only one of two names that differ in how an accent is encoded, and reports success.
 	// Without a backup folder, rclone 1.60 loses its old copy of a changed file if the download breaks.
-	mirrorCommand = "rclone sync --webdav-url URL --webdav-vendor owncloud --webdav-encoding Slash,Dot --backup-dir OLD :webdav: DIR"
+	mirrorCommand = "rclone sync --webdav-url URL --webdav-vendor owncloud --webdav-encoding Slash,Dot --no-unicode-normalization --backup-dir OLD :webdav: DIR"
 )
 
 // A resource is one entry of a WebDAV listing.
