@@ -166,9 +166,9 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base)
 
 func errRival(name string, parent proof.Revision, conflict error) error {
 	if parent.IsZero() {
-		return fmt.Errorf("another writer has taken the name %q during this add, and its revision stays: %w", name, conflict)
+		return fmt.Errorf("another writer, or an earlier add that was cut short, has taken the name %q meanwhile, and its revision stays: %w", name, conflict)
 	}
-	return fmt.Errorf("another writer has changed %q since revision %v, and its revision stays: %w", name, parent, conflict)
+	return fmt.Errorf("another writer, or an earlier add that was cut short, has changed %q since revision %v, and its revision stays: %w", name, parent, conflict)
 }
 
 // adopt reports whether a manifest differs from m in nothing but its date, which m then takes.

@@ -157,6 +157,8 @@ func (b *browser) do(c *call, data []byte) {
 	}
 	if c.Strict {
 		query = "?strict"
+	} else if c.Replace {
+		query = "?replace"
 	}
 
 	c.Began = now()

@@ -76,7 +76,7 @@ func (a album) do(c *call, page []byte) {
 	os.RemoveAll(folder)
 	args := []string{"restore", c.Block, folder}
 	if c.Op == put {
-		args = []string{"add", folder, c.Block}
+		args, c.OnParent = []string{"add", folder, c.Block}, true
 		os.MkdirAll(filepath.Join(folder, "deep/down"), 0o755)
 		for name, data := range albumFiles(page) {
 			os.WriteFile(filepath.Join(folder, name), data, 0o644)

@@ -284,7 +284,7 @@ func (m *mixedLoad) archivist(s *shell, folder string) func(int) {
 		if turn%2 == 0 {
 			name, edition = fmt.Sprint(filepath.Base(folder), turn), 0
 		}
-		c := &call{Client: s.home, Op: put, Block: name, Content: fmt.Sprint(name, " ", edition), Folder: true}
+		c := &call{Client: s.home, Op: put, Block: name, Content: fmt.Sprint(name, " ", edition), Folder: true, OnParent: true}
 		if err := writeTree(source, name, edition); err != nil {
 			m.net.t.Error(err)
 		}

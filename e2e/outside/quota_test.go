@@ -75,7 +75,7 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 	var unfinished []*call
 	var writing sync.WaitGroup
 	for i := range drafts {
-		c := &call{Client: "tenant", Op: put, Block: fmt.Sprint("draft", i), Metered: true}
+		c := &call{Client: "tenant", Op: put, Block: fmt.Sprint("draft", i), Metered: true, Replace: true}
 		unfinished = append(unfinished, c)
 		writing.Go(func() { tenant.call(gateways[i%len(gateways)].newBrowser(), c, draft) })
 	}

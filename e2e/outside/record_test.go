@@ -47,6 +47,8 @@ type call struct {
 	Metered           bool     `json:",omitzero"` // the collection has a quota, or the cohort may be full
 	Outlawed          bool     `json:",omitzero"` // it had been withdrawn for over a lease
 	Folder, Unlisted  bool     `json:",omitzero"`
+	OnParent          bool     `json:",omitzero"` // it is an add, whose condition is whatever it found under its name
+	Replace           bool     `json:",omitzero"` // a gateway is to send the write without reading the name first
 
 	Began, Ended time.Duration
 	Code         int
@@ -134,7 +136,7 @@ var rules = []rule{
 		case absent:
 			return c.isWrite()
 		case conflict:
-			return c.If == none && !c.IfAbsent
+			return c.If == none && !c.IfAbsent && !c.OnParent
 		case unknown:
 			return !c.isWrite()
 		case badInput:
@@ -186,7 +188,9 @@ var rules = []rule{
 	}},
 	{"conflict is real", withinF, func(c *call) bool { return c.Code == conflict }, func(c *call, block []*call) bool {
 		named := c.lostTo()
-		if named == none {
+		if c.OnParent {
+			return !mayHaveRival(c, block)
+		} else if named == none {
 			return !mayBeReplaced(c, block)
 		}
 		if expected := sighting(c.If, block); named == c.If || named.before(c.If) && expected != nil && expected.Ended < c.Began {
@@ -250,6 +254,16 @@ func mayBeReplaced(c *call, block []*call) bool {
 			return other.Began < c.Ended && !outdated
 		}
 		return c.If.before(other.Revision) && (other.Began < c.Ended || other.Op == get && sentBefore(other, c.Ended, block))
+	})
+}
+
+// mayHaveRival reports whether another write can have taken effect while an add ran.
+// One whose outcome is unknown can do so at any later time, until a write that began after it is saved.
+func mayHaveRival(c *call, block []*call) bool {
+	return slices.ContainsFunc(block, func(other *call) bool {
+		buries := func(w *call) bool { return w.saved() && other.Ended < w.Began && w.Ended < c.Began }
+		return other != c && other.mayHaveHit() && other.Began < c.Ended &&
+			(c.Began < other.Ended || other.Code == unknown && !slices.ContainsFunc(block, buries))
 	})
 }
 

@@ -56,6 +56,16 @@ func TestEachRuleCatchesItsViolation(t *testing.T) {
 	}
 }
 
+func TestAnAddMayConflictOnlyWithAWriteThatCanHaveComeBetween(t *testing.T) {
+	cut, saved := call{Op: put, Content: "cut short", Code: unknown}, call{Op: put, Content: "saved", Revision: revision{1, 1}}
+	add := call{Op: put, Content: "late", OnParent: true, Code: conflict}
+	for i, record := range [][]call{{saved, cut, add}, {add}, {saved, add}, {cut, saved, add}, {add, cut}} {
+		if _, broken := judge(inTurn(record...)); (len(broken) == 0) != (i == 0) {
+			t.Errorf("record %d breaks %v", i, broken)
+		}
+	}
+}
+
 func TestAWriteOfUnknownOutcomeExcusesOnlyWhatItCanHaveDone(t *testing.T) {
 	r1, r2, r3, r4 := revision{1, 1}, revision{1, 2}, revision{1, 3}, revision{1, 4}
 	saved := func(content string, r revision) call { return call{Op: put, Content: content, Revision: r} }
