@@ -180,7 +180,7 @@ func (a *Archive) confirm(ctx context.Context, name string, b *client.Block, o c
 }
 
 // blemished reports whether what a cohort has settled on as the newest revision is worth writing again, though its bytes are right.
-func blemished(b *client.Block) bool { return b.Settled && (b.Forked || !b.Anchored) }
+func blemished(b *client.Block) bool { return b.Settled && (b.Forked || b.Unanchored()) }
 
 // titleTries bounds the revisions that are read for a title, since each that is lost may take a whole timeout.
 const titleTries = 4
