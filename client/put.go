@@ -186,7 +186,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if err := c.floors.Raise(id, saved.Revision()); err != nil {
 		return nil, fmt.Errorf("%w: revision %v is saved, but its floor is not: %w", ErrUnknown, saved.Revision(), err)
 	}
-	block := newBlock(saved.Under(saved.Revision().Term)) // no term is closed while a write of it can still be saved
+	block := newBlock(saved)
 	block.Fresh, block.Settled, block.Kept = true, true, true
 	block.Gap = change.Conditional && block.Proof.Charter.Gap.Hides(block.Proof.Proposal.Parent)
 	return block, nil

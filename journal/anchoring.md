@@ -68,7 +68,7 @@ A store shares a stamp's anchor among the proofs of one cohort in a batch, where
 | One more step of a member's readiness | Readiness begins anew in each term, so a liar that restarts every few minutes keeps every term open. |
 | **t members report, and a report stays with its seat** | Liars can neither hasten it nor, up to n − t of them, hold it up. |
 
-A member waits a handover's time before the pass that it reports, because a write can be saved in a later term for four fifths of that. The wait also gives every running holder a round of stamps.
+A member waits a handover's time before the pass that it reports, because a write can be saved in a later term. One that takes over four fifths of that is saved all the same, but its writer is not told that it is anchored. The wait also gives every running holder a round of stamps.
 It is most of the half hour for which former members can still sign. A gap holds the horizon still, for up to a write-off time, since the missing members' proofs are still wanted.
 
 A member that slept through the closing finds its stamp too late. To mark its proofs unanchored, and let reconcile bring the stamps, would make a false finding at nearly every return. So it asks its cohort first.

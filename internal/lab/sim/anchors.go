@@ -9,7 +9,7 @@ import (
 
 // deservesAnchor reports whether a saved revision has had no fault that would excuse its missing a stamp.
 func (r *truth) deservesAnchor(ref proof.Ref) bool {
-	return !r.destroyed[ref] && !r.pruned(ref) && !r.writtenOff(ref.Block, ref.Revision)
+	return !r.undated[ref] && !r.destroyed[ref] && !r.pruned(ref) && !r.writtenOff(ref.Block, ref.Revision)
 }
 
 // judgeHorizons requires that an honest peer has a stamp for each saved revision by the time that its term is closed.

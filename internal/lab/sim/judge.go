@@ -25,13 +25,14 @@ type truth struct {
 	saved     []proof.Ref
 	destroyed map[proof.Ref]bool     // a fault took the last honest copy
 	closed    map[proof.Ref]bool     // its term has been closed to stamps
+	undated   map[proof.Ref]bool     // it was saved so late that its writer was promised no anchor
 	failed    map[proof.WriteID]bool // the writer was told that it did not take effect
 }
 
 func newTruth() truth {
 	return truth{
 		charters: make(map[proof.Hash]*wire.Route), voters: make(map[proof.Hash][]proof.Key),
-		destroyed: make(map[proof.Ref]bool), closed: make(map[proof.Ref]bool), failed: make(map[proof.WriteID]bool),
+		destroyed: make(map[proof.Ref]bool), closed: make(map[proof.Ref]bool), undated: make(map[proof.Ref]bool), failed: make(map[proof.WriteID]bool),
 	}
 }
 
@@ -120,6 +121,7 @@ func (w *world) judgeSaved(q quorum.Write, v proof.Verified, savedBefore []proof
 	}
 	w.judgeOrder("a saved write", v.Ref().Block, v.Revision(), savedBefore)
 	w.truth.saved = append(w.truth.saved, v.Ref())
+	w.truth.undated[v.Ref()] = v.Verdict() == proof.Undated
 	w.judgeQuorums()
 }
 

@@ -65,6 +65,9 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	if err == nil {
 		saved, err = w.persist(func() (proof.Verified, error) { return w.repeatOr(attempt) })
 	}
+	if err == nil && w.inTime(saved) {
+		saved = saved.Under(saved.Revision().Term)
+	}
 	if link.Err() == nil {
 		w.route.termWait.makeWay()
 	}
@@ -88,6 +91,13 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 		return saved, fmt.Errorf("%w: nothing was written: %w", ErrRefused, err)
 	}
 	return saved, fmt.Errorf("%w: the write may or may not take effect: %w", ErrUnknown, err)
+}
+
+// inTime reports whether a revision that has just been saved is sure to get its stamp. Members
+// let no term close until a handover's time after they took over from it. A write that was held up for longer stays undated.
+func (w *write) inTime(v proof.Verified) bool {
+	return v.Revision().Term == w.route.Charter.Term ||
+		w.sinceSent() < w.genesis.Timing.Handover.Std()*4/5 // as with a lease, that allows for a quarter of drift
 }
 
 // sinceSent returns how long ago the write's first proposal left.

@@ -36,8 +36,8 @@ func (r *Repairer) TookOver(ch *proof.Charter, whole bool) {
 
 // closable returns what the peer may report once it has had every proof that it now holds stamped.
 //
-// A write may be saved in a later term than its own, though only within a Handover of its
-// proposal. So a takeover counts when it is that old, and no saved proof is still to come.
+// A write that was under way may be saved in a later term than its own. So a takeover counts only
+// when it is a Handover old. A writer that takes longer is not told that its proof is anchored.
 func (r *Repairer) closable() (seats []record.DatedSeat) {
 	routes, horizons := r.cfg.Seats.Routes(), r.cfg.Horizons()
 	ripe := r.cfg.Now().Add(-r.genesis.Timing.Handover.Std())

@@ -24,7 +24,7 @@ func (w *world) closeOldTerms(members ...*peer) {
 	w.horizons = w.horizons.Raise(proof.Prefix{}, w.cohort.Charter.Term)
 }
 
-func TestAMemberLetsATermCloseOnlyOnceAllThatItCanHaveSavedIsStamped(t *testing.T) {
+func TestAMemberLetsATermCloseOnlyOnceAllThatItTookOverIsStamped(t *testing.T) {
 	w, peers := newClosingWorld(t)
 	p, timing := peers[0], &w.Genesis.Timing
 	late := w.commit("atlas", 1, 10)
@@ -49,7 +49,7 @@ func TestAMemberLetsATermCloseOnlyOnceAllThatItCanHaveSavedIsStamped(t *testing.
 	}
 	term := tookOver(true)
 	if w.run(timing.Handover.Std()-time.Second, stamp); reported != nil {
-		t.Fatal("it reports while a write of the old term can still be saved")
+		t.Fatal("it reports before the last writes of the old term have had their time")
 	}
 	p.give(late)
 	w.stewardsDown = true

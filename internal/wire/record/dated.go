@@ -16,8 +16,8 @@ type Dated struct {
 func (*Dated) Kind() Kind            { return KindDated }
 func (b *Dated) Code(c *codec.Coder) { codec.List(c, &b.Seats, MaxReady) }
 
-// A DatedSeat is a member's word that it has taken over from all the terms before one, that no
-// write of theirs can still be saved, and that it has since had every proof that it holds stamped.
+// A DatedSeat is a member's word that it has taken over from all the terms before one, that it has
+// given their last writes time to be saved, and that it has since had every proof that it holds stamped.
 type DatedSeat struct {
 	Prefix proof.Prefix
 	Before proof.Term
