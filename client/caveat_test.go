@@ -75,6 +75,7 @@ func TestEachDoubtAboutABlockIsACaveat(t *testing.T) {
 		{block: client.Block{Fresh: true, Settled: true, Anchored: true}},
 		{block: client.Block{Anchored: true}, want: client.Caveat{Unconfirmed: true}},
 		{block: client.Block{Anchored: true}, options: named},
+		{block: client.Block{Undated: true}, options: named},
 		{block: client.Block{Settled: true, Gap: true, Anchored: true}, want: client.Caveat{Gap: true}},
 		{block: client.Block{Fresh: true, Forked: true, Anchored: true}, want: client.Caveat{Forked: true}},
 		{options: named, want: client.Caveat{Unanchored: true}},

@@ -121,8 +121,8 @@ test("a browser that came before the stamp never calls the stamped proof unancho
   // By then the charter has expired, and only the stamp anchors the proof.
   const newcomer = await browser.newPage();
   for (const page of [early, newcomer]) await page.clock.setFixedTime(Date.now() + 2 * 3600_000);
-  assert.doesNotMatch(await visit(newcomer), /unanchored/);
-  assert(!/The proof is unanchored/.test(await visit(early)), "the early reader is told that the writer could have made the proof up");
+  assert.doesNotMatch(await visit(newcomer), /unanchored|not yet dated/);
+  assert(!/The proof is (unanchored|not yet dated)/.test(await visit(early)), "the early reader is told that the writer could have made the proof up");
 });
 
 test("an honest gateway refuses, and is not blamed, if it cannot reach this browser's floor", async (t) => {
@@ -376,7 +376,7 @@ test("a folder called . or .. opens like any other", async (t) => {
   }
 });
 
-/** doubtful has a reader meet a proof that is unanchored, since it has no stamp and its charter has expired, along with a gap. */
+/** doubtful has a reader meet a proof whose stamp the gateway has left off, though it calls it anchored, along with a gap. */
 async function doubtful(r: Awaited<ReturnType<typeof reader>>) {
   const unstamped = new Reader(readFileSync(library.at("papers.receipt")).subarray(4)).string(14336);
   await r.page.clock.setFixedTime(Date.now() + 86_400_000);
@@ -385,10 +385,10 @@ async function doubtful(r: Awaited<ReturnType<typeof reader>>) {
     Object.assign(reply.headers, { "lanternpost-gap": "true", "lanternpost-fresh": "false", "lanternpost-anchored": "true" });
   });
   await r.go(toAda);
-  await r.sees("The proof is unanchored.", "There is a gap.", "My dear Ada");
+  await r.sees("The proof is not yet dated.", "There is a gap.", "My dear Ada");
 }
 
-test("a gap, an unanchored proof, an unconfirmed revision and a fork are each told", async (t) => {
+test("a gap, a proof with no stamp, an unconfirmed revision and a fork are each told", async (t) => {
   const r = await reader(t);
   await doubtful(r);
   r.gateway.conduct = changing(/proof$/, (reply) => (reply.headers["lanternpost-fresh"] = "false"));

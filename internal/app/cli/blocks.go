@@ -60,6 +60,9 @@ type putCommand struct {
 	// they are off and when to give them. The gain was not measured. See journal/gaps.md and journal/revocation.md.
 	IfRevision revision `xor:"condition" placeholder:"R" help:"Only if this is still the newest revision."`
 	IfAbsent   bool     `xor:"condition" help:"Only if there is no such block."`
+	// Replace lets a block hide a folder, and saves the read that looks for one. That gain was not measured. It is off because a
+	// mistyped name would hide a folder. Give it when you mean that. See journal/replacing.md.
+	Replace bool `help:"Write even if the name holds a folder."`
 	proofFlag
 }
 
@@ -72,12 +75,20 @@ func (cmd *putCommand) Run(g *globals) error {
 	if len(data) > proof.MaxBlockBytes {
 		return fmt.Errorf(`%w; "lanternpost add" stores a file of any size`, client.ErrTooLarge)
 	}
-	return g.call(interruptible(), func(ctx context.Context, c *client.Client) error {
-		b, old, err := archive.New(c, g.timeout()).Replace(ctx, cmd.Name, func() (*client.Block, error) {
+	ctx := interruptible()
+	return g.connect(func(c *client.Client) error {
+		a := archive.New(c, g.timeout())
+		put := a.PutBlock
+		if cmd.Replace || cmd.IfAbsent {
+			put = a.Replace
+		}
+		b, old, err := put(ctx, cmd.Name, func() (*client.Block, error) {
+			ctx, cancel := g.bound(ctx)
+			defer cancel()
 			return c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
 		})
 		if err != nil {
-			return err
+			return adviseReplace(err)
 		}
 		warnOfReplacement(cmd.Name, old, false)
 		if err := cmd.export(b); err != nil {
@@ -134,9 +145,10 @@ func (cmd *getCommand) deliver(g *globals, b *client.Block) error {
 		revisionResult
 		Fresh    bool `json:"fresh"`
 		Anchored bool `json:"anchored"`
+		Undated  bool `json:"undated,omitempty"`
 		Forked   bool `json:"forked"`
 		Gap      bool `json:"gap"`
-	}{resultOf(b), b.Fresh, b.Anchored, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
+	}{resultOf(b), b.Fresh, b.Anchored, b.Undated, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
 }
 
 // save writes the bytes and the proof together, so that a failure leaves an older pair as it was.
@@ -165,7 +177,7 @@ func doubtsOf(b *client.Block, asked revision) (doubts []string) {
 	} else if !b.Fresh && asked.IsZero() {
 		doubts = append(doubts, fmt.Sprintf("revision %v is unconfirmed: it is proven, but there may be a newer one", b.Revision))
 	}
-	if !b.Anchored {
+	if b.Unanchored() {
 		doubts = append(doubts, fmt.Sprintf("revision %v is unanchored: its proof is valid, but nothing shows when it was made", b.Revision))
 	}
 	if b.Forked {
@@ -203,7 +215,7 @@ func warnOfHistory(history []*client.Block) {
 		warn("this list is unconfirmed: each revision in it is proven, but others may be missing, newer or older")
 	}
 	for _, b := range history {
-		for _, doubt := range doubtsOf(&client.Block{Revision: b.Revision, Fresh: true, Anchored: b.Anchored, Forked: b.Forked}, revision{}) {
+		for _, doubt := range doubtsOf(&client.Block{Revision: b.Revision, Fresh: true, Anchored: b.Anchored, Undated: b.Undated, Forked: b.Forked}, revision{}) {
 			warn("%s", doubt)
 		}
 	}
@@ -229,7 +241,7 @@ func (g *globals) printHistory(history []*client.Block, confirmed bool) error {
 	}
 	results, lines := make([]result, len(history)), make([]string, len(history))
 	for i, b := range history {
-		results[i] = result{resultOf(b), !confirmed, !b.Anchored, b.Forked}
+		results[i] = result{resultOf(b), !confirmed, b.Unanchored(), b.Forked}
 		results[i].Gap = b.Gap || b.ListGap && i == len(history)-1
 		lines[i] = results[i].String()
 	}
