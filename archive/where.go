@@ -28,7 +28,7 @@ type Holdings struct {
 	AtRisk  []string `json:"at_risk"` // with a block that only some members show
 	// Unknown has those with a block that was not found, although that proves no loss. No name is in more than one list.
 	Unknown []string `json:"unknown"`
-	// Unheard has the members that may hold those blocks. They did not answer, vouch for nothing, or are still fetching.
+	// Unheard has the members, present or former, that may hold those blocks. They did not answer, vouch for nothing, or are still fetching.
 	Unheard []proof.Key `json:"unheard"`
 
 	Weakest     *client.Whereabouts `json:"-"`       // the block with the fewest holders
@@ -264,7 +264,7 @@ func (s *search) holdersBeneath(newest *client.Whereabouts, name string, hash pr
 			return w, err
 		}
 		newest.CutShort, newest.Unknown = newest.CutShort || w.CutShort, newest.Unknown || w.Unknown
-		unheard = append(unheard, w.Unheard()...)
+		unheard, newest.Former = append(unheard, w.Unheard()...), append(newest.Former, w.Former...)
 	}
 	for _, id := range newest.Holders {
 		newest.Missing = append(newest.Missing, client.Missing{Peer: id, Reason: "has other bytes under the chunk's name"})

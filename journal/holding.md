@@ -36,6 +36,9 @@ A member that has the proof without the bytes may still get them from former mem
 Now the reply to the request for a sample says whether the member is still fetching. That removed the books, three thresholds, and one of five kinds of doubt.
 A member whose own copy has rotted does not count as fetching, or seven rotten copies would stay unknown until the wait for a loss had passed.
 
+Our first version asked only the present members. On the real programs two stopped holders were `unknown` for ten seconds, lost their seats, and were then `lost`. So a member with no copy now names those who have left its cohort within the write-off time, and `where` asks them too.
+After that time the ledger no longer counts on them either. With no limit, one peer that had gone for good would keep every later loss unknown. Members keep those names only in memory, so they are forgotten if every member that knew them restarts.
+
 ## The age of a scrub
 
 Rot that nobody has read cannot be known, so `status` says for how long it may have gone unread. The age counts from the beginning of a peer's last whole pass, because that is when its first revisions were read.

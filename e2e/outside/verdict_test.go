@@ -67,12 +67,17 @@ func TestAMassLossIsCalledDamagedAndWhereNamesTheLostFiles(t *testing.T) {
 	t.Logf("%d of %d files are lost", len(lost), len(files))
 	n.kill(dead...)
 
-	whereNames := func(lost []string) {
+	// While the dead may come back their files are unknown, and only once they are written off are those lost.
+	whereNames := func(lost []string, writtenOff bool) {
 		t.Helper()
 		eventually(t, "where names the lost files", func() error {
-			var where struct{ Lost []string }
+			var where struct{ Lost, Unknown []string }
 			r := n.asStranger("where", "folder", "--json")
 			json.Unmarshal([]byte(r.stdout), &where)
+			if slices.ContainsFunc(where.Unknown, func(name string) bool { return slices.Contains(where.Lost, name) }) {
+				t.Fatalf("lost and unknown overlap: %v", r)
+			}
+			where.Lost = append(where.Lost, where.Unknown...)
 			if lost != nil {
 				where.Lost = slices.DeleteFunc(where.Lost, func(name string) bool { return slices.Contains(perhapsLost, name) })
 			}
@@ -82,7 +87,7 @@ func TestAMassLossIsCalledDamagedAndWhereNamesTheLostFiles(t *testing.T) {
 					t.Fatalf("%s is lost, but where lists %v", name, where.Lost)
 				}
 			}
-			if len(where.Lost) != len(lost) && (!hidden || len(lost) == 0) || r.code != done && len(lost) == 0 {
+			if len(where.Lost) != len(lost) && (!hidden || len(lost) == 0) || r.code != done && len(lost) == 0 || writtenOff && len(where.Unknown) > 0 {
 				return errors.New(r.String())
 			}
 			return nil
@@ -93,17 +98,17 @@ func TestAMassLossIsCalledDamagedAndWhereNamesTheLostFiles(t *testing.T) {
 			t.Errorf("just after the loss: %+v", k)
 		}
 	}
-	whereNames(lost)
+	whereNames(lost, false)
 	n.awaitVerdict(damaged, "write-off")
 	n.awaitStatus("what is left is repaired", func(s status) bool { return s.Backlog == 0 && s.State == damaged })
-	whereNames(lost)
+	whereNames(lost, true)
 	if r := n.asStranger("restore", "folder", filepath.Join(n.dir, "part")); r.code == done {
 		t.Errorf("files are lost, and yet %v", r)
 	}
 
 	n.start(dead...)
 	back := now()
-	whereNames(nil)
+	whereNames(nil, true)
 	eventually(t, "the folder is restored", func() error {
 		return n.asStranger("restore", "folder", filepath.Join(n.dir, "whole", "folder"), "--json").decode(new(any))
 	})

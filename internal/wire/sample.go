@@ -7,7 +7,7 @@ import (
 
 func init() {
 	define[AskSample](190, Read, small)
-	define[Sample](191, Read, 2*small)
+	define[Sample](191, Read, 64*small)
 }
 
 const (
@@ -15,6 +15,8 @@ const (
 	LeafBytes = 1 << 10
 	// maxSamplePath is the height of that tree for the largest block.
 	maxSamplePath = 10
+	// MaxFormer bounds the former members that a sample names.
+	MaxFormer = proof.MaxSigners
 )
 
 // AskSample asks a peer to read a revision's bytes from its disk, to hash them all, and to send one leaf. The reply is a Sample.
@@ -35,10 +37,13 @@ type Sample struct {
 	Path  []proof.Hash // the other half of each subtree that holds the leaf, from the root down
 	// Fetching says that the peer is still looking for a copy, which former members may have.
 	Fetching bool
+	// Former has, if it is not, those who have left its cohort so lately that they are not written off.
+	Former []proof.Contact
 }
 
 func (m *Sample) Code(c *codec.Coder) {
 	c.Bytes(&m.Bytes, LeafBytes)
 	codec.List(c, &m.Path, maxSamplePath)
 	c.Bool(&m.Fetching)
+	codec.List(c, &m.Former, MaxFormer)
 }

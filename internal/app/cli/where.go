@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/archive"
@@ -73,7 +74,7 @@ func heldBy(w *client.Whereabouts) string {
 	for _, id := range w.Holders {
 		seats = append(seats, id.Short()+"\tholds it")
 	}
-	for _, m := range w.Missing {
+	for _, m := range slices.Concat(w.Missing, w.Former) {
 		seats = append(seats, m.Peer.Short()+"\t"+m.Reason)
 	}
 	return fmt.Sprintf("held by %d of the %d members of term %d\n%s", len(w.Holders), len(w.Cohort), w.Term, columns(seats))
@@ -93,7 +94,7 @@ func unheard(peers []proof.Key) string {
 	for _, id := range peers {
 		ids = append(ids, id.Short())
 	}
-	return "these members did not answer, or are still taking over or fetching: " + strings.Join(ids, ", ") + "; try again later"
+	return "these peers did not answer, or are still handing it over: " + strings.Join(ids, ", ") + "; try again later"
 }
 
 func someNames(label string, names []string, most int) (lines string) {

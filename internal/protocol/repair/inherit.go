@@ -96,6 +96,7 @@ func (r *Repairer) noteEarlierTerms(in *inheritance, route *wire.Route) {
 	now, predecessors := r.cfg.Now(), r.cfg.Predecessors(route)
 	if in.noted != route.Charter.Term && len(predecessors) > 0 {
 		in.noted = route.Charter.Term
+		r.noteDeparted(route)
 		for _, past := range predecessors {
 			if slices.ContainsFunc(past.Charter.Members, func(m proof.Member) bool { return route.Charter.Seat(m.ID) < 0 }) {
 				in.earlier = append(in.earlier, earlierTerm{past, now.Add(r.genesis.Timing.Release.Std())})

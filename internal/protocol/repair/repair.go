@@ -183,6 +183,7 @@ type Repairer struct {
 	releaser     releaser
 	auditor      auditor
 	scrubber     scrubber
+	departed     departed
 	filer        filer
 	reviewer     reviewer
 	inheritances map[proof.Prefix]*inheritance

@@ -27,7 +27,11 @@ func (r *Repairer) serveSample(m *wire.AskSample) (*wire.Sample, error) {
 	} else if !gone(err) {
 		return nil, err
 	}
-	// A copy that has rotted here shows that the handover had brought it, so former members have let theirs go.
+	// A copy that has rotted here shows that the handover had brought it, so the peer is not merely behind.
 	rotted, err := r.cfg.Store.HasBytesAside(m.Ref)
-	return &wire.Sample{Fetching: r.wants(m.Ref) && !rotted && !r.hasWaited(m.Ref)}, err
+	sample := &wire.Sample{Fetching: r.wants(m.Ref) && !rotted && !r.hasWaited(m.Ref)}
+	if !sample.Fetching {
+		sample.Former = r.departedFrom(m.Ref.Block)
+	}
+	return sample, err
 }

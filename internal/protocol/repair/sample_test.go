@@ -78,3 +78,20 @@ func TestTheAgeOfTheLastWholeScrubSurvivesARestart(t *testing.T) {
 		p.restart()
 	}
 }
+
+func TestAMemberWithNoCopyNamesThoseWhoHaveLeftUntilTheyAreWrittenOff(t *testing.T) {
+	w, old := newWorld(t)
+	saved := w.commit("atlas", 1, 5000, old...)
+	old[6].dead = true
+	peers := w.rotate(old[:6:6]...)
+	p := peers[0]
+	must(p.Inherit(p.link()))
+	w.rotate(peers...) // so that it has left before the last term
+	p.disk.Corrupt(saved.bytes)
+	if got := p.sample(saved).Former; len(got) != 1 || got[0].ID != old[6].id {
+		t.Errorf("it names %v", got)
+	}
+	if w.now = w.now.Add(w.Genesis.Timing.WriteOff.Std() + time.Minute); len(p.sample(saved).Former) > 0 {
+		t.Error("it names them for ever")
+	}
+}

@@ -1,14 +1,12 @@
 package survey
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -24,6 +22,8 @@ type Whereabouts struct {
 	Holders  []proof.Key    `json:"holders"`       // members that have just sent the proof, and matching bytes or a sample of them
 	Missing  []Missing      `json:"missing"`       // the other members
 	Gap      bool           `json:"gap,omitempty"` // lost terms may have held a newer revision
+	// Former has, if no member holds the revision, those who have lately lost their seats and may still have it.
+	Former []Missing `json:"former,omitempty"`
 	// Deleted says that the revision is a tombstone, so that what is held is only the order to delete.
 	Deleted bool `json:"deleted,omitempty"`
 	// Unconfirmed says that fewer than t members vouch that nothing newer was saved.
@@ -48,9 +48,9 @@ type Missing struct {
 	Unheard bool `json:"unheard,omitempty"`
 }
 
-// Unheard returns the members that may yet turn out to hold the revision.
+// Unheard returns the members, present or former, that may yet turn out to hold the revision.
 func (w *Whereabouts) Unheard() (peers []proof.Key) {
-	for _, m := range w.Missing {
+	for _, m := range slices.Concat(w.Missing, w.Former) {
 		if m.Unheard {
 			peers = append(peers, m.Peer)
 		}
@@ -169,6 +169,9 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 		}
 	}
 	faults := s.Verifier.Genesis().Faults()
+	if len(w.Holders) == 0 {
+		w.Former = s.askFormer(link, route, newest, shown)
+	}
 	w.Unknown = len(w.Holders) == 0 && (len(w.Unheard()) > 0 || route.Charter.Incomplete())
 	w.CutShort = givenUp > faults || interrupted && len(w.Holders) == 0
 	if w.CutShort && len(w.Holders) == 0 && !o.Expected {
@@ -362,24 +365,6 @@ func (s *Finder) askForCopy(p *poller, member proof.Contact, query wire.Query, i
 			}
 			take(s.examine(a, query, p.link.Now()))
 		}).timeout = copyTime
-	})
-}
-
-// askForSample has a member that has shown a proof hash its copy and send a leaf of it, or say whether it is still fetching one.
-func (s *Finder) askForSample(p *poller, member proof.Contact, sh showing, take func(showing)) {
-	ref := sh.proven.Ref()
-	pick := proof.Digest("lanternpost/sample", &s.Secret, &member.ID, &ref)
-	request := &wire.AskSample{Ref: ref, Leaf: binary.BigEndian.Uint32(pick[:])}
-	p.ask(member, request, rpc.Forever, func(a rpc.Answer) {
-		if errors.Is(a.Err, rpc.ErrUnreachable) {
-			a.Err = errCopyStalled
-		}
-		if sample, err := rpc.As[*wire.Sample](a); err == nil {
-			sh.sample, sh.sound = sample, piece.SampleMatches(sample, &sh.proven.Proof().Proposal, request.Leaf)
-		} else if sh.head.Held {
-			sh = showing{err: err}
-		}
-		take(sh)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -386,6 +387,39 @@ func TestAChunkIsLostOnlyIfEveryMemberShowsThatItLacksIt(t *testing.T) {
 		}
 		if want.holders == 7 && len(leaves) != 7 {
 			t.Errorf("seven members were asked for %d different leaves", len(leaves))
+		}
+	}
+}
+
+// Every member has given up. One of them names a peer that has lately lost its seat.
+func TestAHolderThatHasLostItsSeatForItsSilenceStillLeavesALossUnknown(t *testing.T) {
+	s := newScarce()
+	s.second = s.first
+	former := proof.Contact{ID: proof.Key{9}, Addrs: []string{"somewhere"}}
+	for does, reply := range map[string]wire.Message{"is silent": nil, "has it": piece.Sample(s.data, 0), "lacks it": new(wire.Sample)} {
+		asked := 0
+		link := rpctest.NewLink(s.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch {
+			case to.ID == former.ID && reply == nil:
+				asked++
+				return nil, rpctest.Never
+			case to.ID == former.ID:
+				return reply, time.Millisecond
+			case rpc.Is[*wire.Query](request):
+				head := s.head(to, nil)
+				head.Held = false
+				return head, time.Millisecond
+			case s.isHolder(to):
+				return &wire.Sample{Former: []proof.Contact{former}}, time.Millisecond
+			}
+			return new(wire.Sample), time.Millisecond
+		})
+		finder, want := s.finder(), does != "lacks it"
+		for range 3 {
+			got := must(finder.Where(link, s.block, proof.Revision{}, WhereOptions{Expected: true, NoBytes: true}))
+			if got.Unknown != want || slices.Contains(got.Unheard(), former.ID) != want || asked > 1 {
+				t.Errorf("it %s, and has been waited for %d times: %+v", does, asked, got)
+			}
 		}
 	}
 }
