@@ -336,6 +336,8 @@ func (c rotten) Get(ctx context.Context, name string, o client.GetOptions) (*cli
 	b, err := c.collection.Get(ctx, name, o)
 	if err == nil && b.Revision == c.revision && !o.NoBytes {
 		return nil, client.ErrRefused
+	} else if err == nil && b.Revision == c.revision {
+		b.Data = nil
 	}
 	return b, err
 }

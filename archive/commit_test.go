@@ -159,6 +159,36 @@ func TestABlockThatAnAddHasNotSeenIsNotReplaced(t *testing.T) {
 	}
 }
 
+// A plain write is how an owner goes on after a gap, a loss, or a cohort that was short of members for a while.
+func TestABlockIsStillPutWhereItsNameCannotBeReadPlainly(t *testing.T) {
+	refusals := func(times int, err error) func(*memory) collection {
+		return func(m *memory) collection {
+			return troubled{collection: m, get: func(string) error {
+				if times--; times < 0 {
+					return nil
+				}
+				return err
+			}}
+		}
+	}
+	for state, reads := range map[string]func(*memory) collection{
+		"an open gap":               refusals(100, errors.Join(client.ErrRefused, client.ErrGap)),
+		"a gap that is written off": refusals(100, errors.Join(client.ErrAbsent, client.ErrGap)),
+		"an unconfirmed tombstone":  refusals(100, errors.Join(client.ErrRefused, client.ErrDeleted)),
+		"a short outage":            refusals(5, client.ErrRefused),
+		"lost bytes":                func(m *memory) collection { return rotten{m, m.revisions["tree"][0].Revision} },
+		"no confirmation":           func(m *memory) collection { return hasty{m, 0} },
+	} {
+		a, m := newArchive()
+		m.save("tree", "a block", 1)
+		a.chunks = reads(m)
+		a.blocks = troubled{collection: m, get: func(name string) error { return map[string]error{"tree": client.ErrRefused}[name] }} // as below a floor
+		if _, _, err := a.PutBlock(t.Context(), "tree", func() (*client.Block, error) { return m.save("tree", "another", 2) }); err != nil {
+			t.Errorf("with %s it gives %v", state, err)
+		}
+	}
+}
+
 func TestABlockIsNotPutOverAFolder(t *testing.T) {
 	a, m := newArchive()
 	put := func(name string) error {

@@ -45,6 +45,8 @@ func (m *memory) Get(_ context.Context, name string, o client.GetOptions) (*clie
 		if o.Revision.IsZero() || o.Revision == b.Revision {
 			if !o.NoBytes {
 				m.fetched += b.Size
+			} else if b.Size > int(o.PeekBytes) {
+				b.Data = nil
 			}
 			return &b, nil
 		}

@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -32,10 +35,10 @@ func (a *Archive) PutBlock(ctx context.Context, name string, write func() (*clie
 }
 
 // CheckNoFolder returns what a name holds and whether its cohort confirms that, or [ErrWouldReplace] if it is a folder.
-// It takes one read, and a second for a block that is small enough to be a manifest.
+// It takes one round trip, unless the member that is asked for the bytes of a small block fails to send them.
 func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecessor, sure bool, _ error) {
 	// It goes without floors, since writing a block again is the way on for a client whose floor is above what is left.
-	seen, err := a.get(ctx, a.chunks, name, client.GetOptions{NoBytes: true})
+	seen, err := a.peek(ctx, name)
 	if err == nil && !confirmed(seen) && !seen.Gap {
 		if newest, err := a.get(ctx, a.chunks, name, client.GetOptions{NoBytes: true, Strict: true}); err == nil {
 			seen = newest
@@ -45,7 +48,7 @@ func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecess
 	case errors.Is(err, client.ErrAbsent), errors.Is(err, client.ErrGap), errors.Is(err, client.ErrDeleted):
 		return old, errors.Is(err, client.ErrAbsent), nil
 	case errors.Is(err, client.ErrRefused):
-		return old, false, fmt.Errorf("nothing was written, since %q may hold a folder: %w", name, err)
+		return old, false, fmt.Errorf("nothing was written, since it is not known whether %q holds a folder: %w", name, err)
 	case err != nil:
 		return old, false, err
 	}
@@ -57,6 +60,21 @@ func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecess
 		}
 	}
 	return old, confirmed(seen), nil
+}
+
+// peek reads a block's newest proof, and its bytes if it may be a manifest. A read gives up
+// on a cohort that is short of members sooner than a write does, so it tries for as long as a write would.
+func (a *Archive) peek(ctx context.Context, name string) (*client.Block, error) {
+	started := time.Now()
+	ctx, cancel := client.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	for {
+		b, err := a.chunks.Get(ctx, name, client.GetOptions{NoBytes: true, PeekBytes: maxManifestBytes})
+		hopeless := errors.Is(err, client.ErrGap) || errors.Is(err, client.ErrDeleted) || errors.Is(err, wire.ErrBusy)
+		if !errors.Is(err, client.ErrRefused) || hopeless || !a.pause(ctx, 1) || time.Since(started) >= cmp.Or(a.timeout, client.DefaultTimeout) {
+			return b, err
+		}
+	}
 }
 
 // earlierThan tells the revisions that came before a write. After a retry, one write may be in the log twice.
@@ -117,11 +135,14 @@ func (a *Archive) identify(ctx context.Context, name string, b *client.Block) Pr
 	if !mayBeManifest(b) {
 		return Predecessor{Revision: b.Revision}
 	}
-	whole, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: b.Revision, AnyHolder: true})
-	if err != nil {
-		return Predecessor{Revision: b.Revision, Unknown: err}
+	if len(b.Data) == 0 {
+		whole, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: b.Revision, AnyHolder: true})
+		if err != nil {
+			return Predecessor{Revision: b.Revision, Unknown: err}
+		}
+		b = whole
 	}
-	_, err = ParseManifest(whole.Data)
+	_, err := ParseManifest(b.Data)
 	return Predecessor{Revision: b.Revision, IsFolder: err == nil || errors.Is(err, ErrNewerFormat)}
 }
 

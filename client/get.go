@@ -23,6 +23,10 @@ type GetOptions struct {
 	// NoBytes saves the download of the block. That gain was not measured. It is off because the result then has no data. Set it
 	// when only the revision or its proof is wanted. No journal entry covers it.
 	NoBytes bool // fetch the proof alone
+	// PeekBytes, with NoBytes, asks for a block of at most this size along with its proof. The result has its Data if they came
+	// in time. That saves a round trip where only small blocks are of interest. It is zero by default, since they may not come.
+	// See journal/replacing.md.
+	PeekBytes uint32
 	// AnyHolder is for a block that never changes. It returns the first proven copy, without
 	// hearing whether there is a newer one, so the result is seldom Fresh. Strict overrides it.
 	// It saves the wait for a quorum, a gain that was not measured by itself. It is off because it may return an old revision of a
@@ -48,7 +52,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 			return nil, ErrNoRevision
 		}
 	}
-	read := quorum.Read{Block: id, Revision: o.Revision, Floor: floor, Strict: o.Strict, NoBytes: o.NoBytes, AnyHolder: o.AnyHolder && !o.Strict}
+	read := quorum.Read{Block: id, Revision: o.Revision, Floor: floor, Strict: o.Strict, NoBytes: o.NoBytes, PeekBytes: o.PeekBytes, AnyHolder: o.AnyHolder && !o.Strict}
 	if o.MinRevision.After(floor) {
 		read.Floor = o.MinRevision
 	}

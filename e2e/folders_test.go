@@ -156,6 +156,22 @@ func TestANewFolderIsAddedWhileTheListsCohortLooksForThreeMembers(t *testing.T) 
 	t.Errorf("three tries to add a folder failed, and %d of 2 folders are listed", len(folders))
 }
 
+func TestAPeekBringsASmallBlockWithItsProof(t *testing.T) {
+	n := start(t, plan(7))
+	saved := n.save("atlas", "final")
+	n.awaitCopies(saved.Proof)
+	c := n.NewClient().AllowCaveats()
+	peek := func(bytes int) *client.Block {
+		b, err := c.Get(t.Context(), "atlas", client.GetOptions{NoBytes: true, PeekBytes: uint32(bytes)})
+		n.Must(err)
+		return b
+	}
+	n.Eventually("the bytes come", func() bool { return proof.ContentRoot(peek(saved.Size).Data) == saved.Proof.Proposal.Content })
+	if b := peek(saved.Size - 1); b.Data != nil || b.Revision != saved.Revision {
+		t.Errorf("a larger block comes as revision %v, with %d bytes", b.Revision, len(b.Data))
+	}
+}
+
 func TestOfWritersWhoAddAtOnceOnlyOneSucceeds(t *testing.T) {
 	n := start(t, plan(7))
 	for round := range 3 {

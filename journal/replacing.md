@@ -15,9 +15,22 @@ The last gave a warning, afterwards. The older revision was still there, but rea
 | the same, and write the folder back | 0 | Readers see the block meanwhile, and a crash leaves it. |
 | members refuse a block over a folder | 0 | They would have to know the archive's format. |
 | read, then write on a condition | 2 or 3 | Racing `put`s would fail, and so would all during a gap. |
-| **read, then write** | 1, or 2 over a block of up to 128 KiB | A folder that is added between the two is replaced. |
+| **read, then write** | 1 | A folder that is added between the two is replaced. |
 
 The command and the gateway pay that. `Client.Put` knows nothing of folders, and is as it was.
+At first a small block took a second read, for its bytes. Now the read asks for them with the proof if the block could be a manifest, and the gateway makes it while a large body arrives.
+A read gives up on a short cohort sooner than a write, so this one is repeated for as long as a write would wait. It goes without floors, and a gap or lost bytes do not stop the write.
+
+| | `7df0df12` | with the checks |
+|---|---|---|
+| `PUT` of 4 KB to new names, one client, a second | 188 (169 to 202) | 171 (90 to 210) |
+| the same over blocks | 158 (129 to 207) | 186 (134 to 207) |
+| new names, 16 clients | 597 (525 to 666) | 495 (490 to 519) |
+| over blocks, 16 clients | 571 (323 to 619) | 489 (401 to 568) |
+| `add` of 20,000 files of 1 KB | 1.6 s (1.4 to 2.3) | 2.0 s (1.8 to 2.4) |
+
+Each is the median and range of four runs, taken alternately, with seven peers on loopback and everything on four cores of a very busy machine. The second column has the other changes since that commit too, among them the lease on each file.
+So they show only that the cost is about a sixth under load. On a distant network it is one round trip. `?replace` avoids it.
 
 ## `add` during a gap
 

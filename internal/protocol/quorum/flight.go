@@ -76,6 +76,8 @@ func (r *read) copyQuery() *wire.Query {
 	q := &wire.Query{Block: r.block, Revision: r.Revision, WithProof: true}
 	if !r.NoBytes {
 		q.MaxBytes, q.TakesCaches = r.atOnce, true
+	} else {
+		q.MaxBytes = min(r.PeekBytes, r.atOnce)
 	}
 	return q
 }

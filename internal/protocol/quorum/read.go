@@ -128,6 +128,8 @@ type read struct {
 	pushes     int           // of read-repair, unanswered
 	handedOn   proof.Ref     // the last proof that it has sent to the members before concluding
 
+	peeked *wire.Copy // whose bytes have come for PeekBytes, and match its proof
+
 	atOnce   uint32        // the most bytes to ask of one member in one request
 	slowTrip time.Duration // a member whose round trip is longer is slow for this cohort
 	hot      int           // how many heads have named caches
@@ -325,6 +327,9 @@ var errWithheld = errors.New("a member withholds what it says it has")
 // takeCopy gives the tally what s has sent, with such a head, when asked for up to maxBytes. It returns an error if s is at fault.
 func (r *read) takeCopy(s *source, head *wire.Head, c *wire.Copy, maxBytes uint32) error {
 	v, err := r.takeProof(s, &c.Proof)
+	if r.PeekBytes > 0 && !v.IsZero() && len(c.Bytes) > 0 && c.Proof.Proposal.CheckContent(c.Bytes) == nil {
+		r.peeked = c
+	}
 	switch {
 	case v.IsZero() || !r.tally.Wants(v.Ref()):
 		return err
@@ -390,6 +395,8 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 	case result.Outcome == tally.Found:
 		if !r.NoBytes {
 			r.sizes.note(len(result.Bytes))
+		} else if r.peeked != nil && r.peeked.Proof.Proposal.Content == result.Proof().Proposal.Content {
+			result.Bytes = r.peeked.Bytes
 		}
 		return Reading{result, r, r.route}, true, nil
 	case result.Outcome == tally.Absent && r.Revision.IsZero():

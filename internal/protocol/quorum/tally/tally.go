@@ -22,6 +22,7 @@ type Question struct {
 	Floor     proof.Revision // refuse rather than return anything older
 	Strict    bool           // refuse rather than return an unconfirmed revision
 	NoBytes   bool           // the proof is enough
+	PeekBytes uint32         // with NoBytes, a block of at most this size is asked for along with its proof, but never waited for
 	AnyHolder bool           // the block never changes, so the first proven copy will do, though it cannot be called fresh
 	Patient   bool           // wait for an overloaded cohort, rather than be refused at once
 	Have      *wire.Copy     // what an earlier read returned; it saves fetching and hashing those bytes again
