@@ -194,6 +194,7 @@ type Repairer struct {
 	releaser     releaser
 	auditor      auditor
 	scrubber     scrubber
+	departed     departed
 	filer        filer
 	reviewer     reviewer
 	certifier    certifier
