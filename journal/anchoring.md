@@ -82,6 +82,12 @@ This is as good as the reader's route: t former members who can make it take the
 
 At first the store ranked an undated side of a fork with a stamped one. `TestRetiredKeysNeverPassAsAnchoredNorOutrankALaterTerm` then read the forgery, which had the lower hash.
 
+### In the simulator
+
+The judge requires that an honest peer has a stamp for each saved revision when its term closes, and that a fresh read finds a saved revision anchored.
+In 2,000 new seeds and 60 contests, the terms of about 8,500 saved revisions closed, with no violation. When we let one member close a term, before it had stamped anything, 150 seeds gave 117 violations.
+The simulator has no forger who keeps old keys. That side is tested in the ledger, and on real peers in `e2e`.
+
 ### What stays of the old rule
 
 The top bit of a charter's expiry says that it closes. No older charter has it, and the stewards sign it, so every older proof keeps its verdict and none can be passed off as older.
