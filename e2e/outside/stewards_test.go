@@ -235,8 +235,8 @@ func TestACancelledInvitationAdmitsNobody(t *testing.T) {
 	register := func(code int, invitation string) func() {
 		return func() { stranger().exits(code, "register", invitation, "--genesis", n.Genesis) }
 	}
-	invite := func(kind string) string { return n.asOwner("invite", kind, "--uses", "10") }
-	byInviter, byStewards, forPeers, last := invite("collection"), invite("collection"), invite("peer"), invite("collection")
+	invite := func() string { return n.asOwner("invite", "collection", "--quota", "10GB", "--uses", "10") }
+	byInviter, byStewards, forPeers, last := invite(), invite(), n.asOwner("invite", "peer", "--uses", "10"), invite()
 
 	register(done, byInviter)()
 	thief := stranger()
