@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -33,6 +34,10 @@ type AddOptions struct {
 	// 0.8 MiB after one small change. Set it when files cannot be restored after an ordinary add. See journal/archive.md for those
 	// figures; no entry covers the choice.
 	Resend bool
+	// Replace lets the tree take the place of a block, and lets an empty tree or a lone file take that of a folder with files. It gains
+	// no speed. It is off because those are what a mistyped name and a disk that is not mounted look like. Set it when you mean one of
+	// them. See journal/replacing.md.
+	Replace bool
 
 	Progress *Progress
 	// Added is told of each entry, once it has been read.
@@ -49,6 +54,8 @@ type AddOptions struct {
 //
 // The manifest is written last, once every chunk below it is saved, and only if
 // it differs from the newest, or that is unanchored or forked.
+// If the tree would not fit in the quota, the error is a [QuotaError], and nothing is uploaded.
+// If another writer has changed the name since Add began, the error is [client.ErrConflict].
 // A tree that has any home's secret key or token in it is [client.ErrBadInput].
 func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Folder, error) {
 	if err := errors.Join(checkName(name), checkText("title", o.Title, maxTitleBytes), checkText("note", o.Note, maxNoteBytes)); err != nil {
@@ -60,6 +67,14 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, err
 	}
 	defer tree.root.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asked := make(chan room, 1)
+	go func() { asked <- a.askRoom(ctx) }()
+	last, err := a.readBase(ctx, name) // first, so that whatever is saved while the tree is read counts as a rival
+	if err != nil {
+		return nil, err
+	}
 	total, err := tree.measure()
 	if err != nil {
 		return nil, err
@@ -71,35 +86,38 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	for i := 0; i < len(unmatched) && o.Unmatched != nil; i++ {
 		o.Unmatched(unmatched[i])
 	}
-	o.Progress.Total.Store(total)
-	last, before, unread, err := a.last(ctx, name)
+	if !o.Replace {
+		if err := a.checkReplacement(ctx, name, last, total, tree.lone != ""); err != nil {
+			return nil, err
+		}
+	}
+	o.Progress.Total.Store(total.Bytes)
+	var titleUnsure bool
+	if o.Title == "" && len(last.unread) > 0 {
+		last.Title, titleUnsure = a.titleAmong(ctx, name, last.unread)
+	}
+
+	m := Manifest{Date: last.Date, Title: cmp.Or(o.Title, last.Title), Note: cmp.Or(o.Note, last.Note), space: last.space}
+	room := <-asked
+	err = a.checkRoom(ctx, room, total, func() (int64, error) {
+		trial := m
+		return a.upload(ctx, tree, &trial, AddOptions{DryRun: true, Resend: o.Resend, Progress: new(Progress)})
+	})
 	if err != nil {
 		return nil, err
 	}
-	var titleUnsure bool
-	if o.Title == "" && len(unread) > 0 {
-		last.Title, titleUnsure = a.titleAmong(ctx, name, unread)
-	}
+	f := &Folder{Name: name, TitleUnsure: titleUnsure, Unkept: tree.unkept.Unkept, QuotaUnchecked: room.unknown, archive: a, pinned: o.DryRun}
 
 	// A name that has no folder is passed over in the list, so it can be entered while the chunks are uploaded.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	listed := make(chan enlisting, 1)
 	if !o.DryRun {
 		go func() { listed <- a.enlist(ctx, name) }()
 	}
 
-	u := &uploader{AddOptions: o, archive: a, space: last.space, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
-	w := newTreeWriter(u.save)
-	m := Manifest{Date: last.Date, Title: cmp.Or(o.Title, last.Title), Note: cmp.Or(o.Note, last.Note), space: last.space}
-	if err = tree.copyTo(u.uploads.ctx, w, o); err == nil {
-		m.root, err = w.finish()
-	}
-	if err := u.uploads.finish(err); err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err) // the manifest was not sent, whatever became of a chunk that was cut short
-	}
-	if m.Counts = w.Counts; o.DryRun {
-		return &Folder{Manifest: m, Name: name, TitleUnsure: titleUnsure, archive: a, pinned: true}, nil
+	if _, err := a.upload(ctx, tree, &m, o); err != nil {
+		return nil, err
+	} else if f.Manifest = m; o.DryRun {
+		return f, nil
 	}
 
 	// The name is listed first, so that no interruption leaves a saved folder out.
@@ -111,27 +129,41 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		list.err = a.enlistElsewhere(ctx, name)
 	}
 
-	var replaced Predecessor
 	block := a.kept(ctx, a.blocks, name)
 	unchanged := func() bool { return block != nil && !o.Resend && contentOf(block) == proof.ContentRoot(m.encode()) }
 	if unchanged() {
 		block = a.confirm(ctx, name, block, client.GetOptions{NoBytes: true})
 	}
 	if !unchanged() || !block.Fresh || !block.Kept || blemished(block) {
-		if block != nil && before != nil && block.Revision != before.Revision {
-			before = nil // the name was written during the upload
-		}
 		m.Date, m.Note = proof.At(time.Now()), o.Note
-		if block, err = a.commit(ctx, name, m.encode()); err != nil {
+		if block, err = a.commit(ctx, name, &m, last); err != nil {
 			return nil, err
 		}
-		replaced = a.replacedBy(ctx, name, block, before)
+		f.Replaced = last.holds
 	}
 	block.Data = m.encode()
 	if list.err != nil {
 		list = a.enlist(ctx, name) // the manifest has waited for its own cohort, and the list's may be back too
 	}
-	return &Folder{Manifest: m, Name: name, Block: block, Unlisted: list.err, ListGap: list.gap, Replaced: replaced, TitleUnsure: titleUnsure, archive: a}, nil
+	f.Manifest, f.Block, f.Unlisted, f.ListGap = m, block, list.err, list.gap
+	return f, nil
+}
+
+// upload stores the chunks of a tree, and gives m their root and counts.
+// It returns what the new chunks count against a quota, with their manifest if there are any.
+func (a *Archive) upload(ctx context.Context, tree *diskTree, m *Manifest, o AddOptions) (charged int64, err error) {
+	u := &uploader{AddOptions: o, archive: a, space: m.space, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
+	w := newTreeWriter(u.save)
+	if err = tree.copyTo(u.uploads.ctx, w, o); err == nil {
+		m.root, err = w.finish()
+	}
+	if err := u.uploads.finish(err); err != nil {
+		return 0, cmp.Or(context.Cause(ctx), err) // the manifest was not sent, whatever became of a chunk that was cut short
+	}
+	if m.Counts, charged = w.Counts, u.charged.Load(); charged > 0 {
+		charged += int64(len(m.encode())) + client.RevisionOverheadBytes + listBytes
+	}
+	return charged, nil
 }
 
 // confirm reads a name again, strictly, if b is unconfirmed. An ordinary read does not wait for
@@ -148,41 +180,7 @@ func (a *Archive) confirm(ctx context.Context, name string, b *client.Block, o c
 }
 
 // blemished reports whether what a cohort has settled on as the newest revision is worth writing again, though its bytes are right.
-func blemished(b *client.Block) bool { return b.Settled && (b.Forked || !b.Anchored) }
-
-// last returns the manifest that a new version of name follows. If the name has
-// none in the present format, the result has only the space in which to begin.
-// It also returns what the name holds, or nil if the cohort has not confirmed that, and its revisions if the newest was not read.
-func (a *Archive) last(ctx context.Context, name string) (m Manifest, holds *Predecessor, unread []*client.Block, err error) {
-	var b *client.Block
-	err = a.persist(ctx, func() (err error) {
-		if b, err = a.get(ctx, a.blocks, name, client.GetOptions{}); errors.Is(err, client.ErrGap) {
-			return client.ErrAbsent // what is lost can be written again
-		}
-		return err
-	})
-	if err == nil {
-		b = a.confirm(ctx, name, b, client.GetOptions{}) // an older one may have another title
-		if m, err = ParseManifest(b.Data); errors.Is(err, ErrNewerFormat) {
-			return m, nil, nil, fmt.Errorf("%q: %w; or delete it first", name, err)
-		} else if confirmed(b) {
-			holds = &Predecessor{Revision: b.Revision, IsFolder: err == nil}
-		}
-		if err == nil && m.root != nil {
-			return m, holds, nil, nil
-		}
-		return Manifest{space: newSpace(name, b.Revision)}, holds, nil, nil
-	} else if errors.Is(err, client.ErrAbsent) {
-		holds = new(Predecessor)
-	}
-	// The newest revision may be a tombstone, or have lost its bytes.
-	if history, _ := a.log(ctx, a.blocks, name); len(history) > 0 {
-		return Manifest{space: newSpace(name, history[0].Revision)}, holds, history, nil
-	} else if errors.Is(err, client.ErrAbsent) {
-		return Manifest{space: newSpace(name, proof.Revision{})}, holds, nil, nil
-	}
-	return m, nil, nil, err
-}
+func blemished(b *client.Block) bool { return b.Settled && (b.Forked || b.Unanchored()) }
 
 // titleTries bounds the revisions that are read for a title, since each that is lost may take a whole timeout.
 const titleTries = 4
@@ -202,16 +200,6 @@ func (a *Archive) titleAmong(ctx context.Context, name string, history []*client
 		}
 	}
 	return "", true
-}
-
-// replacedBy returns what a saved manifest has replaced, which is looked up unless it is known.
-func (a *Archive) replacedBy(ctx context.Context, name string, saved *client.Block, known *Predecessor) Predecessor {
-	if known != nil {
-		return *known
-	}
-	return a.newestOf(ctx, name, func(b *client.Block) bool { // each attempt to commit it may be in the log
-		return saved.Revision.After(b.Revision) && contentOf(b) != contentOf(saved)
-	})
 }
 
 func checkName(name string) error {
@@ -239,6 +227,7 @@ type uploader struct {
 	space   Space
 	uploads transfers
 	sent    *recent.Map[proof.Hash, bool]
+	charged atomic.Int64 // what the chunks that were sent count against a quota
 }
 
 // save is a sink.
@@ -261,10 +250,18 @@ func (u *uploader) save(chunk []byte, isContent bool) (blob, error) {
 func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *share) error {
 	a := u.archive
 	moved, salt, err := hedge(ctx, &a.writes, b.names(), func(ctx context.Context, salt int, name string, alive func()) (bool, error) {
-		if !u.Resend && a.has(ctx, name, b.Hash, stored) {
+		var newest *client.Block
+		if !u.Resend {
+			newest = a.newestProof(ctx, a.chunks, name)
+		}
+		if a.has(ctx, name, newest, b.Hash, stored) {
 			return false, nil
 		} else if u.DryRun {
 			return true, nil
+		}
+		// Members mend a lost revision from a new one that has the same bytes.
+		if newest != nil && !newest.Kept && contentOf(newest) != proof.ContentRoot(stored) {
+			u.Progress.Unmended.Add(1)
 		}
 		_, err := a.put(ctx, a.chunks, name, stored, client.PutOptions{Progress: func(bytes int) {
 			alive()
@@ -280,6 +277,7 @@ func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *sha
 	}
 	if moved {
 		u.Progress.Moved.Add(share.size)
+		u.charged.Add(int64(len(stored)) + client.RevisionOverheadBytes)
 	}
 	if salt > 0 {
 		u.Progress.Diverted.Add(1)

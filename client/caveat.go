@@ -19,7 +19,7 @@ type Caveat struct {
 	Unconfirmed bool // too few members have confirmed that there is nothing newer, or that a list lacks nothing
 	Gap         bool // see [Block.Gap] and [Block.ListGap]
 	Forked      bool // another proposal is proven at the same revision
-	Unanchored  bool // nothing shows that the proof was made before its signers retired
+	Unanchored  bool // see [Block.Unanchored]; a proof that is only too young for a stamp is no caveat
 }
 
 func (c Caveat) Error() string {
@@ -52,7 +52,7 @@ func (c Caveat) Err() error {
 // A read that asks for one revision, or for any, needs no confirmation that it is the newest.
 func (b *Block) Caveat(o GetOptions) Caveat {
 	wantsNewest := o.Revision.IsZero() && !o.AnyHolder
-	return Caveat{Unconfirmed: wantsNewest && !b.Fresh && !(b.Gap && b.Settled), Gap: b.Gap, Forked: b.Forked, Unanchored: !b.Anchored}
+	return Caveat{Unconfirmed: wantsNewest && !b.Fresh && !(b.Gap && b.Settled), Gap: b.Gap, Forked: b.Forked, Unanchored: b.Unanchored()}
 }
 
 // LogCaveat returns what is not known about a list from [Client.Log].

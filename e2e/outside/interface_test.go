@@ -203,8 +203,16 @@ func proofs(s script) {
 	empty, _ := s.net.newHome()
 	s.home = empty
 	answer := s.answers("verdict revision", "verify", "--genesis", s.net.Genesis, file, data)
-	s.equal(answer["verdict"], "anchored")
+	s.equal(answer["verdict"], "undated")
 	s.equal(answer["revision"], saved)
+	eventually(s.T, "the proof is stamped", func() error {
+		s.exits(done, "get", "deed", "--genesis", s.net.Genesis, "--collection", s.net.Collection, "--proof", file)
+		if verdict := s.answers("verdict", "verify", "--genesis", s.net.Genesis, file, data)["verdict"]; verdict != "anchored" {
+			return fmt.Errorf("it is %v", verdict)
+		}
+		return nil
+	})
+	proof = s.read(file)
 	s.equal(len(proof) <= 4096, true)
 
 	rejects := func(genesis string, proof []byte, more ...string) {

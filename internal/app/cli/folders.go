@@ -38,6 +38,7 @@ type folderResult struct {
 type caveats struct {
 	Fresh    bool `json:"fresh"`
 	Anchored bool `json:"anchored"`
+	Undated  bool `json:"undated,omitempty"`
 	Forked   bool `json:"forked"`
 	Gap      bool `json:"gap,omitempty"`
 }
@@ -52,7 +53,7 @@ func describeSummary(s archive.Summary) folderResult {
 	if s.Revision.IsZero() { // it was a dry run
 		return r
 	}
-	r.caveats = &caveats{s.Fresh, s.Anchored, s.Forked, s.Gap}
+	r.caveats = &caveats{s.Fresh, s.Anchored, s.Undated, s.Forked, s.Gap}
 	if s.Date != 0 {
 		r.Time = jsonTime(s.Date.Std())
 	}
@@ -95,6 +96,14 @@ func warnOfReplacement(name string, old archive.Predecessor, folder bool) {
 	if text := replacement(name, old, folder); text != "" {
 		warn("%s", text)
 	}
+}
+
+// adviseReplace names the flag that lets a write go ahead which was refused for what it would replace.
+func adviseReplace(err error) error {
+	if errors.Is(err, archive.ErrWouldReplace) {
+		return fmt.Errorf("%w; if you mean to replace it, give --replace", err)
+	}
+	return err
 }
 
 type versionFlag struct {
@@ -155,11 +164,12 @@ type addCommand struct {
 	Receipt string `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
 	Title   string `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
 	Note    string `placeholder:"TEXT" help:"A note on this revision."`
-	// Exclude, DryRun and Resend set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
+	// Exclude, DryRun, Resend and Replace set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
 	// it.
 	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out what matches, as in .gitignore: '*.tmp' or 'cache/' at any depth, '/build' from the top, '**/old/*.{key,pem}'. A path that leads into DIR works too. If a pattern can mean two things, nothing is added. May be repeated."`
 	DryRun  bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
 	Resend  bool     `help:"Upload everything, even what the network says it has."`
+	Replace bool     `help:"Go ahead even if the name holds a block, or if an empty folder or one file would take the place of a folder with files."`
 	// MendList ends the gap on the list of folders, and the warnings that come with it. The gain was not measured. It is off
 	// because only the owner knows whether the list is whole: when every add erased the gap, ls left out saved folders with no
 	// warning. Give it with the last of the folders that you add again after a write-off. See journal/bugs/archive-8.md.
@@ -177,7 +187,7 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 	return g.withArchive(func(a *archive.Archive) error {
 		progress, stop := showProgress()
 		o := archive.AddOptions{
-			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, DryRun: cmd.DryRun, Resend: cmd.Resend, Progress: progress,
+			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, DryRun: cmd.DryRun, Resend: cmd.Resend, Replace: cmd.Replace, Progress: progress,
 			Skipped:   func(path string) { warn("skipped %q: not a file, folder or link", path) },
 			Unmatched: func(pattern string) { warn("--exclude %q matches nothing, so it leaves nothing out", pattern) },
 		}
@@ -188,17 +198,24 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		stop()
 		if errors.Is(err, wire.ErrQuota) {
 			return folderOverQuota(err)
+		} else if _, over := errors.AsType[*archive.QuotaError](err); over {
+			return fmt.Errorf(`%w; leave something out, or have the quota raised and run "lanternpost register" with the new invitation`, err)
+		} else if errors.Is(err, client.ErrConflict) {
+			return fmt.Errorf(`%w; see what it has with "lanternpost ls", since to add again would put this tree in its place`, err)
 		} else if err != nil {
-			return resumable(ctx, err, progress)
+			return resumable(ctx, adviseReplace(err), progress)
 		}
 		moved := progress.Moved.Load()
 		result := struct {
 			folderResult
-			Uploaded int64 `json:"uploaded"` // bytes of files, before compression
-			Diverted int64 `json:"diverted_chunks,omitempty"`
-			Unlisted bool  `json:"unlisted,omitempty"`
-			ListGap  bool  `json:"list_gap,omitempty"`
-		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.ListGap && !cmd.MendList}
+			Uploaded   int64 `json:"uploaded"` // bytes of files, before compression
+			Diverted   int64 `json:"diverted_chunks,omitempty"`
+			Unlisted   bool  `json:"unlisted,omitempty"`
+			ListGap    bool  `json:"list_gap,omitempty"`
+			HardLinks  int64 `json:"hard_links_not_kept,omitempty"`
+			Attributes int64 `json:"attributes_not_kept,omitempty"`
+		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.ListGap && !cmd.MendList, folder.Unkept.HardLinks.Count, folder.Unkept.Attributes.Count}
+		warnOfAdd(folder, progress)
 		if folder.TitleUnsure {
 			warn("the last revision of %q could not be read, so its title is taken to be %q; if that is wrong, add it again with --title", cmd.Name, folder.Title)
 		}
@@ -216,6 +233,23 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 		}
 		return g.print(result, "saved revision %v: %d files, %v, of which %v had to be uploaded", folder.Block.Revision, folder.Files, size(folder.Bytes), size(moved))
 	})
+}
+
+// warnOfAdd says what an add has not kept, checked or mended.
+func warnOfAdd(folder *archive.Folder, progress *archive.Progress) {
+	if links := folder.Unkept.HardLinks; links.Count > 0 {
+		warn("hard links are not kept, so restore makes a separate copy for each; this tree has %d, such as %q", links.Count, links.First)
+	}
+	if tagged := folder.Unkept.Attributes; tagged.Count > 0 {
+		warn("extended attributes and access control lists are not kept; this tree has them on %d of its files and folders, such as %q", tagged.Count, tagged.First)
+	}
+	if folder.QuotaUnchecked != nil {
+		warn("could not find out beforehand whether this fits in the collection's quota, if it has one: %v", folder.QuotaUnchecked)
+	}
+	if n := progress.Unmended.Load(); n > 0 {
+		warn("%d missing chunks are saved again, but not in the same bytes as before, as when another release has compressed them; "+
+			`the files are whole, but if "lanternpost findings" reports their loss, that stays until the stewards acknowledge it`, n)
+	}
 }
 
 const mendListAdvice = `once every folder is listed again, "add --mend-list" ends this`

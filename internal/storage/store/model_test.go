@@ -38,7 +38,7 @@ func (m *model) history(block proof.BlockID) []store.Entry {
 	entries := m.entries(func(e store.Entry) bool { return e.Block == block })
 	rank := map[bool]int{true: 1}
 	slices.SortStableFunc(entries, func(a, b store.Entry) int {
-		return cmp.Or(b.Revision.Compare(a.Revision), rank[a.Unanchored]-rank[b.Unanchored])
+		return cmp.Or(b.Revision.Compare(a.Revision), rank[a.Unanchored]-rank[b.Unanchored], rank[b.Stamped]-rank[a.Stamped])
 	})
 	return entries
 }
