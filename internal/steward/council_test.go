@@ -473,3 +473,21 @@ func TestNominateCountsNoNewcomerThatOnlySaysThatItIsBusy(t *testing.T) {
 		}
 	}
 }
+
+// It would stop as soon as it had the ledger, and leave a council that could not vote it out again.
+func TestNominateCountsNoNewcomerThatIsTooOld(t *testing.T) {
+	net := prooftest.New(3, 4)
+	newcomer := proof.Steward{Contact: proof.Contact{ID: prooftest.Secret("newcomer").Key()}}
+	net.Genesis.Stewards = net.Genesis.Stewards[:2]
+	for levels, allowed := range map[record.Levels]bool{{Now: 5}: true, {Now: 5, Next: 6}: false, {Now: 6}: false} {
+		link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+			if to.ID == newcomer.ID {
+				return &wire.Waiting{Wait: wire.WaitToBeLetIn, Runs: wire.Program{Supports: 5}}, 0
+			}
+			return &wire.Ledger{Levels: &wire.LevelReport{Levels: levels, Runs: wire.Program{Supports: 6}}}, time.Second
+		})
+		if err := steward.CheckNomination(link, net.Verifier(), append(slices.Clone(net.Genesis.Stewards), newcomer)); (err == nil) != allowed {
+			t.Errorf("at %+v: %v", levels, err)
+		}
+	}
+}

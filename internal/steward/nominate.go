@@ -10,6 +10,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 	"lanternpost.org/lanternpost/internal/steward/comet"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -35,7 +36,7 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 	if len(staying) < need {
 		return fmt.Errorf("nominate: %d of the serving stewards would stay, but %d must; make the change in smaller steps", len(staying), need)
 	}
-	request, ofNewcomers := &wire.AskLedger{AfterReport: math.MaxUint64}, new(wire.AskWaiting)
+	request, ofNewcomers := &wire.AskLedger{AfterReport: math.MaxUint64, WithLevels: true}, new(wire.AskWaiting)
 	for _, s := range next {
 		if seat := serving.Seat(s.ID); seat >= 0 {
 			l.Ask(serving[seat].Contact, request, council.Timeout)
@@ -43,8 +44,9 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 			l.Ask(s.Contact, ofNewcomers, council.Timeout)
 		}
 	}
-	caughtUp, running := 0, 0
-	for until := l.Now().Add(council.Timeout); (caughtUp < need || running < next.Quorum()) && l.Waiting() > 0; {
+	var caughtUp int
+	running := candidates{faults: serving.Faults()}
+	for until := l.Now().Add(council.Timeout); (caughtUp < need || running.able() < next.Quorum()) && l.Waiting() > 0; {
 		a, ok := l.Next(until)
 		if !ok {
 			break
@@ -54,22 +56,53 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 		case stays && a.Err == nil && isStalled(a.Reply, v.Genesis()): // it answers, but takes no part
 		case stays && a.Err == nil:
 			caughtUp++
+			report := new(wire.LevelReport)
+			if ledger, ok := a.Reply.(*wire.Ledger); ok && ledger.Levels != nil {
+				report = ledger.Levels
+			}
+			running.levels = append(running.levels, max(report.Now, report.Next))
 			// A new address cannot be tried beforehand. A council that bears no fault has no way to do without that steward.
 			if !moves(serving, next, a.From.ID) || serving.Faults() == 0 && next.Faults() == 0 {
-				running++
+				running.programs = append(running.programs, report.Runs)
 			}
 		case !stays && a.Err == nil: // it has the key, has opened its folder, and has lately found room
-			running++
+			if waiting, ok := a.Reply.(*wire.Waiting); ok {
+				running.programs = append(running.programs, waiting.Runs)
+			}
 		}
 	}
 	switch {
 	case caughtUp < need:
 		return fmt.Errorf("nominate: %d of the stewards who would stay are running and have caught up, but %d must be; try again when they are", caughtUp, need)
-	case running < next.Quorum():
+	case len(running.programs) < next.Quorum():
 		return fmt.Errorf("nominate: the new council needs %d stewards, but only %d are running at the addresses given; "+
-			"check the ids, addresses and disks, start the newcomers first, and move one steward at a time", next.Quorum(), running)
+			"check the ids, addresses and disks, start the newcomers first, and move one steward at a time", next.Quorum(), len(running.programs))
+	case running.able() < next.Quorum():
+		return fmt.Errorf("nominate: the new council needs %d stewards, but only %d run a release that supports level %d; upgrade the others first",
+			next.Quorum(), running.able(), running.level())
 	}
 	return nil
+}
+
+// candidates are the stewards of a next council that are running.
+type candidates struct {
+	programs []wire.Program
+	levels   []record.Level // that the serving stewards say is in force, or agreed on
+	faults   int            // how many of those may be lying
+}
+
+// level returns the highest that an honest steward has named.
+func (c *candidates) level() record.Level {
+	if len(c.levels) <= c.faults {
+		return 0
+	}
+	return slices.Sorted(slices.Values(c.levels))[len(c.levels)-1-c.faults]
+}
+
+// able counts those that would not stop for being too old.
+func (c *candidates) able() int {
+	level := c.level()
+	return len(slices.DeleteFunc(slices.Clone(c.programs), func(p wire.Program) bool { return p.TooOldFor(level) }))
 }
 
 // watchRoom tries the disk of a newcomer, which writes nothing while it waits to be let in, so that no nomination counts on a full one.

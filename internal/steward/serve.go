@@ -36,6 +36,9 @@ func (s *steward) HandleSoon(from proof.Key, request wire.Message, later func(wi
 		return refuseForWantOfRoom(from, request)
 	}
 	if reply := s.engine.Handle(from, request); reply != nil {
+		if waiting, ok := reply.(*wire.Waiting); ok {
+			waiting.Runs = wire.ThisProgram(s.peerServer.Release)
+		}
 		return reply
 	}
 	reply, err := s.answer(from, request)

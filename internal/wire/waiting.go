@@ -32,12 +32,14 @@ type Waiting struct {
 	Wait      Wait
 	Missing   Stewards // those whose answers it waits for
 	Unreached Stewards // those who answer, but to whose address for stewards it cannot connect
+	Runs      Program  // by which a nomination knows a newcomer that is too old
 }
 
 func (m *Waiting) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Wait)
 	m.Missing.Code(c)
 	m.Unreached.Code(c)
+	m.Runs.Code(c)
 }
 
 // Stewards is the ids of some of a council.

@@ -71,3 +71,22 @@ func TestTheLevelNeitherFallsNorSkips(t *testing.T) {
 		}
 	}
 }
+
+func TestAProgramCountsTheVotesForALevelThatItLacksAndStopsBeforeIt(t *testing.T) {
+	n := newNetwork(t, 7)
+	for _, steward := range n.stewards[:3] {
+		if err := n.Outgrown(); err != nil {
+			t.Fatal(err)
+		}
+		if err := n.try(n.sign(steward, &record.Vote{Motion: record.Motion{Action: record.RaiseLevel, Level: record.NewestLevel + 1}})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if n.reopen(); !errors.Is(n.Outgrown(), record.ErrTooOld) {
+		t.Errorf("it would go on at %+v", n.Levels())
+	}
+	n.Begin(n.now) // as a newer program does, whose checkpoint may reach this one
+	if _, err := Restore(n.g, append(n.Snapshot(), "a new section"...)); !errors.Is(err, record.ErrTooOld) {
+		t.Errorf("a snapshot of the next level gets %v", err)
+	}
+}
