@@ -102,15 +102,11 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 	}
 	n.datagrams.Go(datagram.Request{
 		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
+		Trial: func() { n.tryStream(to) },
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.datagrams.Peers.Setbacks.Count(flow.Streamed)
-				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, func(reply []byte, err error) {
-					if err == nil {
-						n.datagrams.Bypassed()
-					}
-					receive(reply, err)
-				})
+				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, receive)
 				return
 			}
 			pool.Put(p.frame)
@@ -122,6 +118,19 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 			receive(reply, err)
 		},
 	})
+}
+
+// tryStream finds out whether a node can be reached by stream. Any reply shows that, even a refusal.
+// The connection then serves the calls that turn to it.
+func (n *Node) tryStream(to proof.Contact) {
+	asked := time.Now()
+	if p, err := newParcel(new(wire.Query)); err == nil {
+		n.sendFrame(to, keyOf(to, wire.Read), p, stallTimeout, nil, func(_ []byte, err error) {
+			if err == nil {
+				n.datagrams.Bypassed(asked)
+			}
+		})
+	}
 }
 
 // wantsHead reports whether request is a query with a short reply, or a batch of those.
@@ -141,6 +150,8 @@ func (n *Node) fitsDatagram(o *outgoing, length int) bool {
 	switch {
 	case wire.ClassOf(o.request) != wire.Write:
 		return length <= datagram.MaxRequestBytes
+	case rpc.Is[*wire.Certify](o.request) && length <= datagram.MaxRequestBytes:
+		return n.roundBytes.Load() < maxRoundBytes/2 // it takes none of that room, or it would drive a lone writer to open streams
 	case !isRound(o.request) || length > datagram.MaxLongRequestBytes:
 		return false
 	case n.roundBytes.Add(int64(length)) > maxRoundBytes:
@@ -157,7 +168,7 @@ func (n *Node) fitsDatagram(o *outgoing, length int) bool {
 
 // isRound reports whether request is one of a write's rounds, each of which is safe to repeat.
 func isRound(request wire.Message) bool {
-	return rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request)
+	return rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request) || rpc.Is[*wire.Certify](request)
 }
 
 // wantsBytes reports whether the reply to a request may bring a block's bytes.
