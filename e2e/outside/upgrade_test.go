@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -216,8 +217,8 @@ func TestAdjacentReleasesWorkTogetherAndNoCallIsLost(t *testing.T) {
 	l.finish(0)
 	l.survives(letter)
 	for _, c := range l.calls() {
-		// Those who race for a block can lose, or be overtaken, in any network. The diarist has no rival.
-		raced := c.Block != "diary" && (c.Code == conflict || c.Code == unknown && strings.Contains(c.Said, "has overtaken the write"))
+		// Those who race for a block can lose, or be left unsure by a rival, in any network. The diarist has no rival.
+		raced := c.Block != "diary" && (c.Code == conflict || c.Code == unknown && blamesARival.MatchString(c.Said))
 		if !c.answered() && !raced {
 			t.Errorf("a call was lost: %+v", c)
 		}
@@ -230,6 +231,8 @@ func TestAdjacentReleasesWorkTogetherAndNoCallIsLost(t *testing.T) {
 		t.Errorf("the older release does not refuse the newer store: %v", r)
 	}
 }
+
+var blamesARival = regexp.MustCompile("has overtaken the write|another writer has copied the write")
 
 func lastLine(text string) string {
 	text = strings.TrimSpace(text)

@@ -19,18 +19,28 @@ type nextCaller struct {
 func (c nextCaller) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
 	if level := c.peer.agent.Level(); level == record.NewestLevel {
 		seglog.WriteNextFormat.Store(true)
-		if ask, ok := request.(*wire.AskClosed); ok {
-			request = &wire.AskClosedAtLevel{Level: level, AskClosed: *ask}
-		}
+		request = succeed(request, level)
 	}
 	c.Caller.Go(to, request, timeout, done)
 }
 
-// handleNext answers the old message and the new one at any level.
+func succeed(request wire.Message, level record.Level) wire.Message {
+	switch old := request.(type) {
+	case *wire.Close:
+		return &wire.CloseTerm{Level: level, Full: old}
+	case *wire.AskClosed:
+		return &wire.CloseTerm{Level: level, Brief: old}
+	}
+	return request
+}
+
+// handleNext answers the old messages and the new one at any level.
 func (p *Peer) handleNext(from proof.Key, request wire.Message) wire.Message {
-	if ask, ok := request.(*wire.AskClosedAtLevel); ok {
+	if ask, ok := request.(*wire.CloseTerm); ok {
 		p.config.Log.Info("answering the next release's message", "level", ask.Level)
-		request = &ask.AskClosed
+		if request = ask.Brief; ask.Full != nil {
+			request = ask.Full
+		}
 	}
 	return p.handle(from, request)
 }

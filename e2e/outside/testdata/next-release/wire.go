@@ -5,15 +5,18 @@ import (
 	"lanternpost.org/lanternpost/internal/wire/record"
 )
 
-func init() { define[AskClosedAtLevel](149, Control, small) }
+func init() { define[CloseTerm](149, Control, 65*small) }
 
-// AskClosedAtLevel succeeds AskClosed, without which no handover ends. The release before cannot decode it.
-type AskClosedAtLevel struct {
+// CloseTerm succeeds both Close and AskClosed, without which no handover ends. The release before cannot decode it.
+type CloseTerm struct {
 	Level record.Level // the sender's
-	AskClosed
+	Full  *Close
+	Brief *AskClosed
 }
 
-func (m *AskClosedAtLevel) Code(c *codec.Coder) {
+func (m *CloseTerm) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Level)
-	m.AskClosed.Code(c)
+	codec.Optional(c, &m.Full)
+	codec.Optional(c, &m.Brief)
+	c.Require((m.Full == nil) != (m.Brief == nil), "not one form of the request")
 }
