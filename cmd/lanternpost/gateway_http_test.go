@@ -31,6 +31,9 @@ func testGatewayCharsets(t *testing.T, n *network) {
 		"RUSSIAN":       {"\xcf\xf0\xe8\xe2\xe5\xf2", "text/plain"},
 		"japanese.txt":  {"\x1b$B$3$s\x1b(B", "text/plain"},
 		"LONG":          {strings.Repeat("a", 2<<20) + "\xfc", "text/plain"},
+		"book.txt":      {strings.Repeat("語", 1<<20), "text/plain; charset=utf-8"},
+		"BOOK":          {strings.Repeat("a", 10_000) + strings.Repeat("ü", 1<<20), "text/plain; charset=utf-8"},
+		"old.txt":       {strings.Repeat("Gr\xfc\xdfe", 1<<19), "text/plain"},
 		"utf8.txt":      {"Grüße", "text/plain; charset=utf-8"},
 		"utf8.html":     {"<p>Grüße", "text/html; charset=utf-8"},
 	}

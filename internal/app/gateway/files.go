@@ -185,17 +185,16 @@ func (g *gateway) readWhole(ctx context.Context, folder *archive.Folder, key fil
 // kindForHead returns the Content-Type that a GET would give. If the bytes that tell it cannot be
 // had, it returns what the name tells, which may be nil: the rest of a HEAD is known from the index.
 func (g *gateway) kindForHead(ctx context.Context, folder *archive.Folder, key fileKey, f *file) []string {
-	const sniffedBytes = 512
 	switch {
 	case f.body != nil:
 	case f.Size <= wholeFileBytes && (f.kind == nil || isText(f.kind)):
 		if whole, err := g.readWhole(ctx, folder, key, f); err == nil {
 			return whole.kind
 		}
-	case f.kind == nil:
+	case f.kind == nil || isText(f.kind):
 		for start, err := range folder.Read(ctx, f.Entry, 0, sniffedBytes) {
 			if err == nil {
-				return kindByStart(start)
+				return kindOfStart(f.kind, start)
 			}
 		}
 	}
@@ -219,8 +218,8 @@ func (g *gateway) stream(w http.ResponseWriter, r *http.Request, status int, atS
 			break
 		}
 		if h := w.Header(); !begun {
-			if begun = true; h["Content-Type"] == nil && atStart {
-				h["Content-Type"] = kindByStart(data)
+			if begun = true; atStart {
+				h["Content-Type"] = kindOfStart(h["Content-Type"], data)
 			}
 			w.WriteHeader(status)
 		}

@@ -42,3 +42,20 @@ func kindOfWhole(kind []string, body []byte) []string {
 	}
 	return []string{kind[0] + "; charset=utf-8"}
 }
+
+// sniffedBytes is how much of a large file decides its kind. Any first chunk has that much, so a GET and a HEAD agree.
+const sniffedBytes = 64 << 10
+
+// kindOfStart is kindOfWhole for a file of which only the start is at hand. ASCII there says nothing
+// of the rest, but longer characters of UTF-8 would be misread in any other charset.
+func kindOfStart(kind []string, start []byte) []string {
+	start = start[:min(len(start), sniffedBytes)]
+	if kind == nil {
+		kind = kindByStart(start)
+	}
+	start = bytes.TrimRightFunc(start, func(c rune) bool { return c == utf8.RuneError }) // the last character may be cut short
+	if !isText(kind) || utf8.RuneCount(start) == len(start) {
+		return kind
+	}
+	return kindOfWhole(kind, start)
+}
