@@ -29,6 +29,11 @@ func TestAPeerRemembersItsFlags(t *testing.T) {
 	if log := start("--listen", "nowhere"); strings.Contains(log, "peer started") {
 		t.Fatalf("it started at no address:\n%s", log)
 	}
+	for _, address := range []string{"a.example :4640", "0.0.0.0:4640", "a.example:0"} {
+		if log := start("--announce", address); strings.Contains(log, "peer started") {
+			t.Errorf("it announces %q, which nobody can dial:\n%s", address, log)
+		}
+	}
 	if log := start(); !strings.Contains(log, "127.0.0.3/tcp/9") || !strings.Contains(log, "http://127.0.0.4:") {
 		t.Errorf("with no flags:\n%s", log)
 	}

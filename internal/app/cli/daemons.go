@@ -87,6 +87,11 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, reach func(dir string) 
 	if n.listen, err = multiaddrs(listen); err != nil {
 		return err
 	}
+	for _, addr := range n.reach.Announce {
+		if err := checkAddress(addr); err != nil && !strings.HasPrefix(addr, "/") {
+			return badInput("--announce: %w", err)
+		}
+	}
 	if n.announce, err = multiaddrs(n.reach.Announce); err != nil {
 		return err
 	}
