@@ -37,7 +37,7 @@ export function parsePlace(fragment: string): Place | undefined {
   const manifest = query.get("manifest")?.toLowerCase();
   // A link that has lost its end, or gained a full stop from the sentence around it, must not be read as another.
   const mangled = (key: string) => ["revision", "manifest", "history"].some((known) => key !== known && (known.startsWith(key) || key.startsWith(known)));
-  if ([...query.keys()].some(mangled) || (query.has("revision") && !revision)) return;
+  if (match[4] === "" || [...query.keys()].some(mangled) || (query.has("revision") && !revision)) return;
   if (manifest !== undefined && !(revision && /^[0-9a-f]{32,64}$/.test(manifest))) return;
   try {
     return {

@@ -13,8 +13,9 @@ const encodings: Record<string, string> = {
 /** declared returns the encoding that a file names for itself, by a byte order mark or as HTML and XML do. */
 function declared(bytes: Bytes): string | undefined {
   const marked = { "255,254": "utf-16le", "254,255": "utf-16be", "239,187": "utf-8" }[bytes.subarray(0, 2).join()];
-  const start = new TextDecoder("latin1").decode(bytes.subarray(0, 1024));
-  return marked ?? (/^\s*</.test(start) ? /(?:<meta\s[^>]*charset|<\?xml\s[^>]*encoding)\s*=\s*["']?([\w:.-]+)/i.exec(start)?.[1] : undefined);
+  const start = new TextDecoder("latin1").decode(bytes.subarray(0, 1024)).replace(/<!--.*?(-->|$)/gs, "<!>");
+  const named = /^\s*</.test(start) ? /(?:<meta\s[^>]*charset|<\?xml\s[^>]*encoding)\s*=\s*["']?([\w:.-]+)/i.exec(start)?.[1] : undefined;
+  return marked ?? named?.replace(/^(utf-16|unicode|ucs-2).*/i, "utf-8"); // What can be read as ASCII is not UTF-16, whatever it says.
 }
 
 /** strictly returns nothing if the browser does not know the encoding, or the bytes are not valid in it. */

@@ -167,7 +167,7 @@ test("a cited link shows its revision for good, to a browser that has seen a new
   await r.sees("My dear Ada");
 
   const otherHash = cited.slice(0, -1) + (cited.endsWith("0") ? "1" : "0");
-  for (const damaged of [cited + ".", cited + ")", cited.slice(0, -9), cited.replace(/sion=.*/, ""), cited.replace(/manifest=./, "manifest=x"), otherHash, r.address + toAda + "?history."]) {
+  for (const damaged of [cited + ".", cited + ")", cited.slice(0, -9), cited.replace(/sion=.*/, ""), cited.replace(/revision=.*/, ""), cited.replace(/manifest=./, "manifest=x"), otherHash, r.address + toAda + "?history."]) {
     await r.go(new URL(damaged).hash);
     await r.sees("This link is damaged");
     assert.equal(await r.page.locator("pre, .seal, .alarm").count(), 0);
@@ -561,6 +561,17 @@ library.write("texts/declared.html", latin1("<meta charset=windows-1251>\xcf\xf0
 library.write("texts/ending.txt", latin1("caf\xe9"));
 for (const name of ["Zebra", "Émile", "page 10", "Page 2", "apple"]) library.write(`texts/sorted/${name}`, "Grüße");
 library.run("add", "texts", "texts");
+library.write("pages/comment.html", latin1("<!-- <meta charset=koi8-r> --><meta charset=windows-1251>\xcf\xf0\xe8\xe2\xe5\xf2"));
+library.write("pages/converted.html", "<meta charset=UTF-16><p>Grüße!");
+library.run("add", "pages", "pages");
+
+test("a preview passes over a declaration that a browser would", async (t) => {
+  const r = await reader(t);
+  for (const [name, text] of [["comment.html", "Привет"], ["converted.html", "Grüße"]]) {
+    await r.go(`#/${library.collection}/pages/${name}`);
+    await r.sees(text);
+  }
+});
 
 test("a preview says when it has guessed the encoding", async (t) => {
   const r = await reader(t);
@@ -722,6 +733,17 @@ test("the dashboard says when it is not current, and a selection holds back no n
   if (process.env.SHOTS) await r.page.screenshot({ path: `${process.env.SHOTS}/not-current.png` });
   r.gateway.conduct = judging;
   await passes("The network is damaged");
+});
+
+test("a block's page, which is never renewed, says that it is not current after a while", async (t) => {
+  const r = await reader(t);
+  await r.page.clock.install();
+  await r.page.goto(`${r.gateway.url}/block?collection=${library.collection}&name=texts`);
+  await r.page.clock.runFor(5000);
+  assert.match(await r.page.locator("h1:visible").innerText(), /held by 7 of/);
+  await r.page.clock.runFor(60_000);
+  assert.equal(await r.page.locator("h1:visible").innerText(), "This page is not current");
+  await r.sees("Reload it to ask again.");
 });
 
 const screens: Record<string, BrowserContextOptions> = {

@@ -1,5 +1,6 @@
 // This renews the page, and says so whenever what is shown is older than it should be.
-const every = +document.currentScript.dataset.every;
+const every = +document.currentScript.dataset.every; // zero for a page that costs too much to renew
+const unrenewedLasts = 60_000;
 const late = +document.currentScript.dataset.late; // how long after it is due a renewal may come
 let shownAt = Date.now(), askedAt = shownAt, asking = false, failed = false;
 
@@ -26,15 +27,15 @@ async function renew(main) {
 
 function tell(main) {
 	const notice = document.querySelector("#stale"), now = Date.now();
-	notice.hidden = !failed && now - shownAt <= every + late;
-	const why = failed || (asking && now - askedAt > late) ? "Its daemon does not answer." : selectedIn(main) ? "It holds still while text is selected." : "It is being renewed.";
+	notice.hidden = !failed && now - shownAt <= (every ? every + late : unrenewedLasts);
+	const why = !every ? "Reload it to ask again." : failed || (asking && now - askedAt > late) ? "Its daemon does not answer." : selectedIn(main) ? "It holds still while text is selected." : "It is being renewed.";
 	const text = `${why} Below is how things stood on ${new Date(shownAt).toLocaleString()}.`;
 	if (notice.lastChild.textContent !== text) notice.lastChild.textContent = text;
 }
 
 function tick() {
 	const main = document.querySelector("main");
-	if (!asking && !document.hidden && Date.now() - askedAt >= every) renew(main);
+	if (every && !asking && !document.hidden && Date.now() - askedAt >= every) renew(main);
 	tell(main);
 }
 
