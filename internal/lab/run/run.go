@@ -47,6 +47,8 @@ type Options struct {
 	Trace    *load.Trace // replaces the scenario's load
 	Seed     uint64
 	Cores    int // of one machine, for sizing the scenario
+	// Untimed is a flag of "lanternlab run", whose comment says what it gains and when to set it.
+	Untimed bool
 
 	Fleet   fleet.Fleet
 	Outside []string      // machines that run the nodes under Host, if the fleet only makes the calls
@@ -140,7 +142,7 @@ func Share(ctx context.Context, o Options) error {
 func (r *runner) newPart() *figures.Part {
 	p := &figures.Part{
 		Setup:   figures.Setup{Scenario: r.Scenario.Name, Seed: r.Seed, Machines: r.Fleet.N, Cores: r.scale.Cores, Peers: r.scale.Peers, Readers: string(r.Scenario.Load.Readers)},
-		Machine: r.Fleet.I, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.Workers().N, 1),
+		Machine: r.Fleet.I, Untimed: r.Untimed, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.Workers().N, 1),
 		Calls: figures.Calls{Calm: r.Scenario.Calm(), Slot: figures.Window},
 	}
 	p.ReadsServed = r.Scenario.Expect.ReadsServed
@@ -377,18 +379,6 @@ func latelyEvicted(s *scenario.Scenario, start, now time.Time, evictions []recor
 		}
 	}
 	return late
-}
-
-func (r *runner) readBack(ctx context.Context) {
-	r.Log.Info("reading every saved revision")
-	network, err := r.bed.Dial()
-	if err != nil {
-		r.fail("no new reader: %v", err)
-		return
-	}
-	const firstNewReader = 1 << 31 // above the numbers in any trace
-	defer r.gaugeRate("read_back_per_s")()
-	r.driver.ReadBack(ctx, network, firstNewReader+uint32(r.Fleet.I), r.settled, r.workers/2, time.Now().Add(r.Scenario.Settle))
 }
 
 func (r *runner) progress() {
