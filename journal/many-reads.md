@@ -18,8 +18,11 @@ So the lab now asks each honest, running peer's store, past the network, for the
 | before | 14 | 6 or 7 | 39 |
 | the limit mended | 116 | 4 to 7 | 27 |
 | the limit mended | 0 | | 38 |
+| the window too | 0 | | 44 |
+| the window too | 0 | | 52 |
+| the window too | **2** | 5 | 35 |
 
-**Nothing was lost in those runs.** Repair had not ended in them, which is why some had fewer than seven copies. The disks of the three earlier runs are gone, so for those it is an inference. There were two causes.
+**Nothing was lost in those runs.** Repair had not ended in them, which is why some had fewer than seven copies. The disks of the three earlier runs are gone, so for those it is an inference. We found two causes, and [some of the fault is left](#what-we-did-not-do-and-what-is-left).
 
 ## The limit let every read run
 
@@ -54,6 +57,8 @@ With 40 peers on `world`'s lines, 768 reads then took 15 s in place of 28, and n
 
 ## What we did not do, and what is left
 
+- **`world` can still fail in this way.** In one run of three with both fixes, two final reads ended with "nobody serves its bytes". That run read 35 a second, so a read spent about 7 of its 10 s in the queue (calculated), and those made after the first 30 s have one try.
+  We did not find out what holds that rate down, nor why those two were slow. Members were still repairing.
 - A longer timeout or fewer readers in the lab would have hidden both faults.
 - To refuse a read that has too little time left is simpler than to put it last, but after a stall it would refuse reads that can succeed.
 - Reads that want more bytes than the lines carry before their deadline cannot all succeed at the first try. Those with no deadline wait their turn.

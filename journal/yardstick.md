@@ -32,7 +32,7 @@ One run on 60 machines with a peer each had given 115 and 160, and 154 and 266. 
 We used to report the line's lateness and leave it to the reader, and `yardstick.sh` ran three networks side by side. The line was then seconds late in 14 runs of 18, and a quarter or more of their reads missed.
 So the script runs one at a time, and a run is void if its probes were over 20 ms late at p99, or over 100 ms at p99.9.
 
-Four runs of `world` alone on 32 cores had 4.4 to 6.2 ms at p99 and 8 to 27 at p99.9, so the bounds leave over three times as much. We chose them by judgement, and did not measure how much a lateness just inside them adds to a read.
+Seven runs of `world` alone on 32 cores had 4.4 to 6.2 ms at p99 and 8 to 27 at p99.9, so the bounds leave over three times as much. We chose them by judgement, and did not measure how much a lateness just inside them adds to a read.
 CI plays the scenarios on a busy machine. To excuse a void run there by its message would have been fragile, and to let the lab guess from `--cores` would have let small runs give false figures. So CI says `--untimed`.
 
 ## What failed, and our wrong guesses
