@@ -20,7 +20,7 @@ func TestAMemberVouchesOnlyForBytesThatItHasJustHashed(t *testing.T) {
 	peers[1].disk.Corrupt(saved.bytes[90_000:90_100]) // far from the leaf that is asked for
 	wrong := append([]byte{}, saved.bytes...)
 	wrong[90_000]++
-	peers[2].give(revision{saved.proof, wrong}) // so that the store's own checksum holds
+	peers[2].give(revision{proof: saved.proof, bytes: wrong}) // so that the store's own checksum holds
 
 	if !piece.SampleMatches(peers[0].sample(saved), &saved.proof.Proposal, 3) {
 		t.Error("the sample of a sound copy does not match")
@@ -76,5 +76,22 @@ func TestTheAgeOfTheLastWholeScrubSurvivesARestart(t *testing.T) {
 			t.Fatalf("the last scrub began %v ago", got)
 		}
 		p.restart()
+	}
+}
+
+func TestAMemberWithNoCopyNamesThoseWhoHaveLeftUntilTheyAreWrittenOff(t *testing.T) {
+	w, old := newWorld(t)
+	saved := w.commit("atlas", 1, 5000, old...)
+	old[6].dead = true
+	peers := w.rotate(old[:6:6]...)
+	p := peers[0]
+	must(p.Inherit(p.link()))
+	w.rotate(peers...) // so that it has left before the last term
+	p.disk.Corrupt(saved.bytes)
+	if got := p.sample(saved).Former; len(got) != 1 || got[0].ID != old[6].id {
+		t.Errorf("it names %v", got)
+	}
+	if w.now = w.now.Add(w.Genesis.Timing.WriteOff.Std() + time.Minute); len(p.sample(saved).Former) > 0 {
+		t.Error("it names them for ever")
 	}
 }
