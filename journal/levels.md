@@ -42,7 +42,8 @@ None of these was a matter of speed, so none was timed.
 - **Recorded blocks.** We tapped the ledger of `7df0df12` while its own tests ran, and kept 108 of the stories: 11,147 blocks in 1.1 MB. After every block the snapshot must hash as it did there. The replay takes 2 s.
   It never merges cohorts, pushes findings out or forgets a peer: those stories were from 0.25 to 7 MB each. One pinned hash of a random history was not enough, since it changes with the test's helpers.
 - **A released network.** Four stewards and eight peers that `7df0df12` filled, and most of which it then lost to `kill -9`, in 0.9 MB. Its tests also pass with the program's clock set two hours, one year and ten years ahead.
-- **A next release.** The go command's `-overlay` adds four files to the product, so that no hook for the test ships.
+- **A next release.** The go command's `-overlay` adds four files to the product, so that no hook for the test ships. A run makes about 6,500 calls in two minutes.
+  We planted a fault in each of its three changes, by not waiting for the level. The message stalled handovers for 30 s, and lost calls. The store kept the peer that was turned back from starting. The rule was seen in force too early.
 
 ## What failed, and wrong guesses
 
@@ -50,3 +51,4 @@ None of these was a matter of speed, so none was timed.
 - The first fixture pinned the verdicts of writers' own proofs, and would have failed an hour later: a proof with no stamp becomes unanchored when its term ends. Only setting the clock ahead showed that. It now pins stamped ones.
 - We guessed that an orderly restart loses no call. One read in 6,452 was refused: it met a deleted block during a handover, and an unconfirmed tombstone was refused at once, where a block that never existed is waited for. Such a read now waits up to two seconds.
 - The first rule of the next release doubled quotas. The older client then took its own registration for a conflict. A rule that clients can see is a change of their messages too.
+- The next release first replaced only `AskClosed`, and the planted fault did no harm: a handover falls back to `Close`. It now replaces both.
