@@ -199,7 +199,7 @@ func badInputs(s script) {
 func proofs(s script) {
 	file := s.file("proof", nil)
 	saved := s.put("deed", "signed", "--proof", file)
-	proof, data := s.read(file), s.file("deed", []byte("signed"))
+	data := s.file("deed", []byte("signed"))
 	empty, _ := s.net.newHome()
 	s.home = empty
 	answer := s.answers("verdict revision", "verify", "--genesis", s.net.Genesis, file, data)
@@ -212,7 +212,7 @@ func proofs(s script) {
 		}
 		return nil
 	})
-	proof = s.read(file)
+	proof := s.read(file)
 	s.equal(len(proof) <= 4096, true)
 
 	rejects := func(genesis string, proof []byte, more ...string) {
