@@ -989,7 +989,7 @@ func TestAFileThatChangesUnderItsOldTimeIsNotSavedAsAMixture(t *testing.T) {
 			change()
 			return make(chunkMap).save(chunk, isContent)
 		})
-		if err := copyFile(t.Context(), w, root, "recording", &Entry{Path: "recording"}); (err != nil) != rewritten {
+		if err := copyFile(t.Context(), w, root, "recording", &Entry{Path: "recording"}, new(mappings)); (err != nil) != rewritten {
 			t.Errorf("rewritten %v: reading it gives %v", rewritten, err)
 		}
 	}
@@ -1021,7 +1021,7 @@ func TestAFileThatChangesThroughAMemoryMappingIsNotSavedAsAMixture(t *testing.T)
 		stamp()
 		return make(chunkMap).save(chunk, isContent)
 	})
-	if err := copyFile(t.Context(), w, root, "database", &Entry{Path: "database"}); err == nil {
+	if err := copyFile(t.Context(), w, root, "database", &Entry{Path: "database"}, new(mappings)); err == nil {
 		t.Error("it was saved with an old beginning and a new end")
 	}
 }

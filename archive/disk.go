@@ -183,11 +183,13 @@ func errSecret(at, what string) error {
 }
 
 func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) error {
+	mapped := new(mappings)
+	defer mapped.close()
 	return t.walk(func(in *os.Root, info fs.FileInfo, at string) (err error) {
 		e := Entry{Path: at, Perm: info.Mode().Perm(), Modified: info.ModTime()}
 		switch info.Mode().Type() {
 		case 0:
-			err = copyFile(ctx, w, in, info.Name(), &e)
+			err = copyFile(ctx, w, in, info.Name(), &e, mapped)
 		case fs.ModeDir:
 			e.Kind = Dir
 			err = w.add(&e, nil)
@@ -232,7 +234,7 @@ func openFile(in *os.Root, name string) (*os.File, fs.FileInfo, error) {
 }
 
 // copyFile writes the entry of a file, and fails if what it has read may be a mixture of two versions.
-func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *Entry) error {
+func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *Entry, mapped *mappings) error {
 	file, before, err := openFile(in, name)
 	if err != nil {
 		return err
@@ -245,5 +247,5 @@ func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *E
 	if err := w.add(e, file); err != nil {
 		return err
 	}
-	return confirmContent(ctx, file, e)
+	return confirmContent(ctx, file, e, mapped)
 }

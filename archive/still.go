@@ -26,8 +26,8 @@ type fileState struct {
 // So those are a state that the file has had. Two equal readings do not show that, since bytes can go back and forth.
 //
 // The watch is kept during this reading alone, which waits for no network, because it can hold up a program that wants to write.
-func confirmContent(ctx context.Context, file *os.File, e *Entry) error {
-	w, err := beginWatch(file)
+func confirmContent(ctx context.Context, file *os.File, e *Entry, mapped *mappings) error {
+	w, err := beginWatch(file, mapped)
 	if err != nil {
 		return err
 	}

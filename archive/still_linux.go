@@ -20,7 +20,7 @@ type watch struct {
 }
 
 // beginWatch fails if neither way is open.
-func beginWatch(file *os.File) (*watch, error) {
+func beginWatch(file *os.File, mapped *mappings) (*watch, error) {
 	w := &watch{fd: int(file.Fd()), name: file.Name()}
 	var disk unix.Statfs_t
 	if err := unix.Fstatfs(w.fd, &disk); err != nil {
@@ -34,13 +34,14 @@ func beginWatch(file *os.File) (*watch, error) {
 	}
 	w.leased = refusal == nil
 	mayBeInMemory := w.kind == unix.OVERLAYFS_SUPER_MAGIC && !isOnDisk(w.fd)
+	needsSearch := mayBeInMemory && changedSinceBoot(w.fd)
 	const unsure = "and on this file system nothing would show a change while it is read, so no revision was saved"
 	switch {
-	case (w.inMemory() || mayBeInMemory) && refusal == unix.EAGAIN, mayBeInMemory && changedSinceBoot(w.fd) && isMappedForWriting(w.fd):
+	case w.inMemory() && !w.leased && refusal != unix.EAGAIN, needsSearch && refusal == unix.EACCES: // no search would see its owner's programs
+		return nil, fmt.Errorf("%s cannot be kept from writers (%v), %s; run this as its owner, or add a copy", w.name, refusal, unsure)
+	case (w.inMemory() || mayBeInMemory) && refusal == unix.EAGAIN, needsSearch && mapped.has(w.fd, w.leased):
 		w.end()
 		return nil, fmt.Errorf("a program has %s open for writing, %s; stop that program, or exclude the file", w.name, unsure)
-	case w.inMemory() && !w.leased:
-		return nil, fmt.Errorf("%s cannot be kept from writers (%v), %s; run this as its owner, or add a copy", w.name, refusal, unsure)
 	}
 	if w.kind == unix.OVERLAYFS_SUPER_MAGIC {
 		_ = unix.Fdatasync(w.fd) // an overlay passes on nothing cheaper; a read-only layer refuses, and has nothing to write

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -52,7 +54,7 @@ func savesMixture(t *testing.T, dir string) bool {
 		}
 		return make(chunkMap).save(chunk, isContent)
 	})
-	return copyFile(lookedAt{t.Context(), sync.OnceFunc(lower)}, w, root, "flags", &Entry{Path: "flags"}) == nil
+	return copyFile(lookedAt{t.Context(), sync.OnceFunc(lower)}, w, root, "flags", &Entry{Path: "flags"}, new(mappings)) == nil
 }
 
 // onFileSystem returns a new folder in parent, if that is on a certain kind of file system.
@@ -97,6 +99,61 @@ func testOverlay(t *testing.T, dir string) {
 		t.Errorf("in %s it was saved as it never was", dir)
 	}
 	check(t, readStill(t, merged+"/flags", func() {}))
+
+	// In memory nothing would show another user that the owner has it mapped.
+	file, err := os.Open(merged + "/flags")
+	check(t, err)
+	defer file.Close()
+	refusal := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, so that the thread ends with its new user
+		unix.RawSyscall(unix.SYS_SETRESUID, 65534, 65534, 65534) // the library's would change every thread
+		w, err := beginWatch(file, new(mappings))
+		if err == nil {
+			w.end()
+		}
+		refusal <- err
+	}()
+	if err := <-refusal; (err == nil) != isOnDisk(int(file.Fd())) {
+		t.Errorf("in %s another user is told %v", dir, err)
+	}
+}
+
+func TestOneSearchForMappingsServesAFolderUntilAFileInItIsMapped(t *testing.T) {
+	dir, seen := t.TempDir(), new(mappings)
+	defer seen.close()
+	isMapped := func(name string) bool {
+		file, err := os.Open(filepath.Join(dir, name))
+		check(t, err)
+		defer file.Close()
+		return seen.has(int(file.Fd()), true)
+	}
+	mapAndClose := func(name string) {
+		// On an overlay the file counts as closed though it is mapped. Elsewhere it takes a second descriptor to show that.
+		for _, maps := range []bool{true, false} {
+			file, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR, 0)
+			check(t, err)
+			if maps {
+				mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+				check(t, err)
+				t.Cleanup(func() { unix.Munmap(mapped) })
+			}
+			check(t, file.Close())
+		}
+	}
+	for _, name := range []string{"a", "b", "c", "below/d"} {
+		write(t, filepath.Join(dir, name), noise(1))
+	}
+	const mark = "a line that no search finds"
+	isMapped("a")
+	if seen.lines = append(seen.lines, mark); isMapped("b") || !slices.Contains(seen.lines, mark) {
+		t.Error("it has searched again, though nothing has happened")
+	}
+	for _, name := range []string{"c", "below/d"} {
+		if mapAndClose(name); !isMapped(name) {
+			t.Errorf("%s was mapped after the search, and that is missed", name)
+		}
+	}
 }
 
 // readStill reads a file as an add does, and calls during in its second reading.
@@ -105,7 +162,7 @@ func readStill(t *testing.T, path string, during func()) error {
 	check(t, err)
 	defer root.Close()
 	name := filepath.Base(path)
-	return copyFile(lookedAt{t.Context(), sync.OnceFunc(during)}, newTreeWriter(make(chunkMap).save), root, name, &Entry{Path: name})
+	return copyFile(lookedAt{t.Context(), sync.OnceFunc(during)}, newTreeWriter(make(chunkMap).save), root, name, &Entry{Path: name}, new(mappings))
 }
 
 func TestAWriterThatComesDuringTheReadingIsNoticedAndNotKeptWaiting(t *testing.T) {

@@ -12,7 +12,12 @@ import (
 // A watch notices changes to an open file by its times. POSIX has a write through a memory mapping move those by the next sync.
 type watch struct{ file *os.File }
 
-func beginWatch(file *os.File) (*watch, error) { return &watch{file}, nil }
+// mappings are searched for only on Linux.
+type mappings struct{}
+
+func (*mappings) close() {}
+
+func beginWatch(file *os.File, _ *mappings) (*watch, error) { return &watch{file}, nil }
 
 func (w *watch) state() (fileState, error) {
 	_ = unix.Fsync(int(w.file.Fd())) // a read-only disk may refuse, and has nothing to write

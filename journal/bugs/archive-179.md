@@ -12,7 +12,7 @@ Status: fixed. It is what [archive-172](archive-172.md) had left.
 
 Writing back was the first fix, and did nothing on tmpfs. To refuse every file without a lease would refuse every idle log and database, and other users' files. To hold the lease during the first reading too would hold up a writer for as long as an upload stalls.
 
-We took a lease to cover overlays too. It does not: a mapping whose descriptor is closed holds only the file beneath. Over tmpfs, `add` therefore looks for such mappings in `/proc`, where it cannot see those of other users unless it is root.
+We took a lease to cover overlays too. It does not: a mapping whose descriptor is closed holds only the file beneath. Over tmpfs, `add` therefore looks for such mappings in `/proc`, where it cannot see those of other users unless it is root. A search for each file kept an `add` of 2,000 tiny files running for over a minute, so one search now serves a folder, and inotify says when it must be repeated.
 
 **Cost.** `add` waits for a file's unwritten pages to reach the disk. Without a lease, it waits until a file's last change is one step of the disk's clock old: 20 ms, or 2 s on FAT32.
 
