@@ -217,6 +217,7 @@ func testNewerFolder(t *testing.T, n *network) {
 	raw, token := blocks(t, n)
 	n.owner(t).run("add", t.TempDir(), "later")
 	raw.put(409, "later", "a block", token).mentions("?replace")
+	raw.put(400, "later?replace=false", "a block", token)
 	raw.put(200, "later?replace", "LPA\x04"+raw.get(200, "later").body[4:], token)
 	raw.put(409, "later", strings.Repeat("a block that is read beside the name ", 2000), token)
 	defer raw.expect(200, http.MethodDelete, "later", nil, token)

@@ -84,6 +84,9 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 	if query := r.URL.Query(); query.Has("revision") || query.Has("log") {
 		return fmt.Errorf("%w: a write is always of the whole block, and cannot name a revision; If-Match makes it conditional", client.ErrBadInput)
 	}
+	if value := strings.Join(r.URL.Query()["replace"], ","); value != "" && value != "1" && value != "true" {
+		return fmt.Errorf("%w: ?replace=%q is not understood; give ?replace alone, or leave it out", client.ErrBadInput, value)
+	}
 	http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallLimit))
 	if coding := strings.Join(r.Header["Content-Encoding"], ","); r.Method == http.MethodPut && coding != "" && !strings.EqualFold(coding, "identity") {
 		w.Header().Set("Accept-Encoding", "identity")
