@@ -542,11 +542,16 @@ func TestMovesThatKnowTheirListsToBeShortUndoNothing(t *testing.T) {
 	n := startTwoNetworks(t)
 	for seed := range uint64(*moveSeeds) {
 		seed += *moveFirstSeed
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			r := n.newRemoval(t)
-			r.wary, r.insists = true, seed%10 > 1
-			[]func(*rand.Rand){r.wander, r.waver}[seed%2](rand.New(rand.NewPCG(seed, 1)))
-		})
+		play := func(insists bool) {
+			t.Run(fmt.Sprint("seed ", seed, " insists ", insists), func(t *testing.T) {
+				r := n.newRemoval(t)
+				r.wary, r.insists = true, insists
+				[]func(*rand.Rand){r.wander, r.waver}[seed%2](rand.New(rand.NewPCG(seed, 1)))
+			})
+		}
+		if play(true); seed%10 < 2 {
+			play(false)
+		}
 	}
 }
 

@@ -175,7 +175,9 @@ func TestMoveDoesNotPassOffAGapAsAWholeCollection(t *testing.T) {
 			r, lanternpost(moved.home, nil, "get", "letter", "--strict"), lanternpost(moved.home, nil, "get", "deed", "--strict"))
 	}
 	moved.exits(absent, "get", "letter")
-	// Whether the last handover had ended when the stewards died is a matter of chance, so the move may still be unsure.
+	// Whether the last handover had ended when the stewards died is a matter of chance, so the move may be unsure too. The gap alone must hold it back.
+	moved.exits(refused, append(move, "--publish-unsure")...)
+	moved.exits(absent, "get", "letter")
 	if r := lanternpost(moved.home, nil, append(move, "--accept-gap", "--publish-unsure")...); !strings.Contains(r.stderr, "gap") || strings.Contains(r.stderr, "--accept-gap") {
 		t.Errorf("with the owner's consent: %v", r)
 	}

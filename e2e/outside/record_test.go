@@ -186,6 +186,10 @@ var rules = []rule{
 		w := source(c, block)
 		return w != nil && w.conditional() && brokeCondition(w, c.Revision, block)
 	}},
+	// Beyond f any earlier write can come back as a rival, but there must be one.
+	{"an add has a rival", anyFaults, func(c *call) bool { return c.Code == conflict && c.OnParent }, unless(func(c, w *call) bool {
+		return w != c && w.isWrite() && w.Began < c.Ended
+	})},
 	{"conflict is real", withinF, func(c *call) bool { return c.Code == conflict }, func(c *call, block []*call) bool {
 		named := c.lostTo()
 		if c.OnParent {

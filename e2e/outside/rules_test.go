@@ -43,6 +43,7 @@ func TestEachRuleCatchesItsViolation(t *testing.T) {
 		"revoked stays out":        {Op: put, Content: "three", Revision: r3, Outlawed: true},
 		"condition held":           {Op: put, If: r1, Content: "three", Revision: r3},
 		"condition held when read": {Op: get, Content: "one", Revision: r3},
+		"an add has a rival":       {Op: put, Block: "unused", OnParent: true, Code: conflict},
 		"conflict is real":         {Op: put, If: r2, Content: "three", Code: conflict},
 	}
 	if _, broken := judge(inTurn(sound...)); len(broken) > 0 {
