@@ -106,7 +106,7 @@ func testOverlay(t *testing.T, dir string) {
 	defer file.Close()
 	refusal := make(chan error)
 	go func() {
-		runtime.LockOSThread() // for good, so that the thread ends with its new user
+		runtime.LockOSThread()                                   // for good, so that the thread ends with its new user
 		unix.RawSyscall(unix.SYS_SETRESUID, 65534, 65534, 65534) // the library's would change every thread
 		w, err := beginWatch(file, new(mappings))
 		if err == nil {
