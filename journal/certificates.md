@@ -43,6 +43,10 @@ A certificate could also ride on the writer's next request to the same member, a
 
 On disk a certificate takes about 420 bytes at each member. One that is made in a later term has that term's charter too, and takes about 1.3 KB. Both are calculated from the format. No sync was added to a write. A command waits up to 150 ms at its exit for the members' answers, as it did for the slowest acknowledgements.
 
+## Checks
+
+The simulator's judge now holds members to signing only for what they have, to calling nothing a loss that no honest peer has held, and to reporting what they lack once all is calm. It found no violation in the 1,200 seeds from 8300000, nor in the 500 contests from 8400000, and it catches all 25 planted bugs, two of which are in this code.
+
 ## What went wrong
 
 The first build sent the certificate by datagram, though servers took only three kinds of write that way, and disowned the sender. The simulator has no transport and passed. The benchmark stalled at once.
