@@ -69,6 +69,7 @@ func TestPatternsAreThoseOfGitAndRsync(t *testing.T) {
 		{"/a/**/z", "a/z|a/b/c/z", "z|b/a/z"},
 		{"a/***/z", "a/bb/z|a/c/b/z", "a/y"},
 		{"***/z", "z|a/b/z", "y"},
+		{"/a/**/***", "a/x|a/b/x", "y"},
 		{"k***", "key|a/key", "a/y"},
 		{"a/***", "a/x|b/a/x", "c/a"},
 		{"[]-a].key", "^.key|].key", "b.key"},
@@ -145,6 +146,16 @@ func TestAPatternWithTwoMeaningsUploadsNothing(t *testing.T) {
 	}
 	if out, _, err := excluding(t, []string{"a/b", "deep/a/b", "x"}, "a/b", "/deep/a/b"); err != nil || len(out) != 2 {
 		t.Errorf("with nothing in doubt, it leaves out %q, %v", out, err)
+	}
+}
+
+func TestAPathFromAboveIsNotPassedOverInsideTheFolder(t *testing.T) {
+	src := t.TempDir() + "/src"
+	write(t, src+"/private/diary", nil)
+	t.Chdir(src)
+	a, m := newArchive()
+	if _, err := a.Add(t.Context(), ".", "tree", AddOptions{Exclude: []string{"src/private"}}); !errors.Is(err, client.ErrBadInput) || m.puts > 0 {
+		t.Errorf("it gives %v, after %d writes", err, m.puts)
 	}
 }
 

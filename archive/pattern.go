@@ -152,7 +152,7 @@ func asGlob(text string) string {
 // newReading returns one reading, or none if its glob is not valid.
 func newReading(glob string, in scope, dirsOnly bool) []reading {
 	if folder, all := strings.CutSuffix(glob, "/***"); all { // rsync's way to name a folder and all that is in it
-		glob, dirsOnly = folder, true
+		glob, dirsOnly = folder, !strings.HasSuffix(folder, "**")
 	}
 	if glob = starsInName.ReplaceAllLiteralString(glob, "**"); strings.HasSuffix(glob, "/**") { // which the matcher would take for the folder itself too
 		glob += "/*"
@@ -271,13 +271,16 @@ func rsyncReadings(text string, spell func(string) string) []reading {
 }
 
 // slips returns what somebody may have meant by a text that matches nothing: another case, no slash at the end,
-// no quotes or spaces around it, several patterns, a path from Windows, a variable, or the whole tree.
+// no quotes or spaces around it, several patterns, a path from Windows or from the folder above, a variable, or the whole tree.
 func (p patternReader) slips(text string) (slips []reading) {
 	bare := strings.TrimFunc(text, func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune("\"'‘’“”\ufeff", c) })
 	guesses := strings.FieldsFunc(bare, func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune(",;|", c) })
 	guesses = append(guesses, text, bare, strings.ReplaceAll(bare, `\`, "/"))
 	if strings.HasPrefix(bare, "$") && strings.Contains(bare, "/") {
 		guesses = append(guesses, os.ExpandEnv(bare))
+	}
+	if below, ok := strings.CutPrefix(path.Clean(bare), filepath.Base(p.top)+"/"); ok { // the tree may have been given as "."
+		guesses = append(guesses, "/"+below)
 	}
 	for _, guess := range sortedSet(guesses) {
 		slips = slices.Concat(slips, p.readings(guess, asGlob), p.readings(guess, escapeBrackets.Replace))

@@ -42,7 +42,9 @@ func TestAProofThatWasNeverSavedIsUnbackedAndNamesItsCollection(t *testing.T) {
 	for _, m := range n.Members("atlas") {
 		_, _ = testbed.Ask[*wire.Ack](t.Context(), n.Bed, m.Contact, &wire.Publish{Copy: wire.Copy{Proof: withheld.Proof}})
 	}
-	n.awaitFinding("unbacked", func(f client.Finding) bool { return about(&withheld.Proof)(f) && f.Name == "almanac" && f.Reporters == 7 })
+	n.awaitFinding("unbacked", func(f client.Finding) bool {
+		return about(&withheld.Proof)(f) && f.Name == "almanac" && f.Reporters == 7
+	})
 	n.awaitStatus("its collection", func(s *client.Status) bool {
 		return s.State == client.Degraded && s.Unbacked == 1 && strings.Contains(strings.Join(s.Reasons, " "), n.Owner.Key().String())
 	})
