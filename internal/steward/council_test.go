@@ -262,8 +262,9 @@ func TestARunningWritersProofsAreAnchoredAfterStewardsAreReplaced(t *testing.T) 
 	n.must(err)
 	findings, err := reader.Findings(t.Context())
 	n.must(err)
-	if received.Verdict() != proof.Anchored || kept.Verdict() != proof.Anchored || len(findings.List) > 0 {
-		t.Errorf("the writer's proof is %v; five rounds of stamps later, the members' will be %v once its charter expires; there are %d findings: %.200s",
+	// The writer's proof has no stamp. It would be unanchored, and not undated, if no serving steward vouched for its charter.
+	if received.Verdict() != proof.Undated || kept.Verdict() != proof.Anchored || len(findings.List) > 0 {
+		t.Errorf("the writer's proof is %v; five rounds of stamps later, the members' is %v; there are %d findings: %.200s",
 			received.Verdict(), kept.Verdict(), len(findings.List), fmt.Sprint(findings.List))
 	}
 }
