@@ -7,12 +7,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 const smallDiskEnv = "STEWARD_TEST_SMALL_DISK"
@@ -157,6 +160,28 @@ func TestAStewardWithAFullDiskSaysThatItIsStalled(t *testing.T) {
 		says(true)
 		n.must(os.Remove(filepath.Join(dir, "filler")))
 		says(false)
+	})
+}
+
+// The others wait for it, and an operator who sees it running must be told why it counts as missing.
+func TestAStewardWhoseFullDiskHoldsUpAColdStartSaysSo(t *testing.T) {
+	slow.Test(t)
+	onSmallDisk(t, func(dir string) {
+		n := newNetwork(t)
+		d, fill := n.startOnSmallDisk(dir)
+		n.stopAll()
+		fill()
+		n.launch(n.stewards...)
+		n.eventually("name the full disk", func() error {
+			stewards := n.genesis.Stewards
+			said := council.ExplainAll(stewards, council.AskWaiting(rpc.NewLink(t.Context(), n.client), stewards, time.Second))
+			if all := strings.Join(said, " "); !strings.Contains(all, d.ID.Short()+" says that it has a disk that takes no writes") {
+				return fmt.Errorf("they say: %s", all)
+			}
+			return nil
+		})
+		n.must(os.Remove(filepath.Join(dir, "filler")))
+		insist[*wire.Ledger](n, n.client, d, new(wire.AskLedger))
 	})
 }
 

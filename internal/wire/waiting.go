@@ -25,6 +25,7 @@ const (
 	WaitForAll         // too few of those who answer are voting, and all of them may have come back from backups
 	WaitForgetful      // it has forgotten its votes, and has not heard a quorum of the others
 	WaitForLedger      // nobody who answers has the ledger, or has it as far as a signed epoch shows it to go
+	WaitForRoom        // its disk is full, so it cannot open its ledger
 )
 
 // Waiting is a steward's word on its own part in consensus. It is for operators, and nothing is decided by it.

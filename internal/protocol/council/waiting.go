@@ -1,6 +1,7 @@
 package council
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -27,6 +28,8 @@ func AskWaiting(link rpc.Link, stewards proof.Council, timeout time.Duration) ma
 		left--
 		if answer, err := rpc.As[*wire.Waiting](a); err == nil {
 			answers[a.From.ID] = answer
+		} else if errors.Is(err, wire.ErrFull) {
+			answers[a.From.ID] = &wire.Waiting{Wait: wire.WaitForRoom}
 		}
 	}
 	return answers
@@ -53,6 +56,8 @@ func Explain(s *wire.Waiting) string {
 	case s.Wait == wire.WaitForLedger:
 		return "has no ledger, or one older than an epoch that others hold, and no steward that answers has more. " +
 			"Start a steward that has the newest ledger, or restore the newest backup. If this network has never run, start it with --found."
+	case s.Wait == wire.WaitForRoom:
+		return "has a disk that takes no writes, and counts as missing until it does. Make room on it, and it goes on by itself."
 	case len(s.Unreached) > 0:
 		return fmt.Sprintf("cannot connect to the address for stewards of %s. Check that address, the firewalls and --consensus.", names(s.Unreached))
 	}

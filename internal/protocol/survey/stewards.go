@@ -51,7 +51,7 @@ func canvass[R wire.Message](link rpc.Link, l *ledger, stewards proof.Council, l
 	read = func(steward proof.Steward, request wire.Message, pages []R, bytes int) {
 		p.ask(steward.Contact, request, pageLimit, func(a rpc.Answer) {
 			page, err := rpc.As[R](a)
-			l.busy = l.busy || errors.Is(err, wire.ErrBusy)
+			l.busy = l.busy || errors.Is(err, wire.ErrBusy) || errors.Is(err, wire.ErrFull)
 			if err != nil || len(pages) >= list.maxPages {
 				return
 			}
@@ -92,7 +92,7 @@ type ledger struct {
 	reports        []record.Report // those that an honest steward has shown, oldest first
 	filed          []record.Filed  // likewise, in no order
 	unread         bool            // too few listed those for a liar to be unable to hide one
-	busy           bool            // a steward has said that it is, as one does that has not caught up
+	busy           bool            // a steward has said that it is, as one does that has not caught up, or that its disk is full
 	alive          func()          // see [poller]
 }
 
