@@ -101,8 +101,9 @@ func (s *shell) do(c *call, data []byte) {
 		data, _ = os.ReadFile(output)
 		c.Content = digest(data)
 	}
-	doubtful := c.Op == get && (!answer.Fresh && c.Want == none || answer.Gap || answer.Forked || !answer.Anchored && !answer.Undated)
-	if err != nil || answer.Size != len(data) || r.caveat != doubtful {
+	c.Dubious, c.Caveat = c.Op == get && (answer.Forked || !answer.Anchored && !answer.Undated), r.caveat
+	c.Doubtful = !beforeCaveats && c.Op == get && (!answer.Fresh && c.Want == none || answer.Gap || c.Dubious)
+	if err != nil || answer.Size != len(data) {
 		c.Code, c.Said = otherError, r.String()
 	}
 	proof, _ := os.ReadFile(proofFile)
@@ -175,6 +176,7 @@ func (b *browser) do(c *call, data []byte) {
 		c.Revision = parseRevision(strings.Trim(r.header.Get("ETag"), `"`))
 		if c.Op == get {
 			c.Content, c.Fresh = digest(r.body), r.header.Get("Lanternpost-Fresh") == "true"
+			c.Dubious = r.header.Get("Lanternpost-Forked") == "true" || c.Fresh && r.header.Get("Lanternpost-Anchored") != "true"
 		}
 	}
 	if b.floors[c.Block].before(c.Revision) {

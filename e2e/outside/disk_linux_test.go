@@ -33,15 +33,20 @@ func withDisks(t *testing.T, test func(t *testing.T, haveDisks bool)) {
 		test(t, false)
 		return
 	}
+	runAgain(t, ownMounts+"=yes", "--mount")
+}
+
+// runAgain runs this test in a process with one more variable in its environment, and in the namespaces that `unshare` is asked for.
+func runAgain(t *testing.T, variable string, namespaces ...string) {
 	begin(t)
-	args := []string{"--mount", os.Args[0], "-test.v", "-test.timeout=30m", "-test.run=^" + strings.ReplaceAll(t.Name(), "/", "$/^") + "$", "-programs=" + bin}
+	args := append(namespaces, os.Args[0], "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$", "-programs="+bin)
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
 			args = append(args, "-"+f.Name+"="+f.Value.String())
 		}
 	})
 	cmd := exec.Command("unshare", args...)
-	cmd.Env = append(os.Environ(), ownMounts+"=yes")
+	cmd.Env = append(os.Environ(), variable)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	out, err := cmd.CombinedOutput()
 	if t.Logf("%s", out); err != nil {

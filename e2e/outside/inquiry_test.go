@@ -27,7 +27,7 @@ type inquiry struct {
 	Code                     int
 	Unconfirmed, Gap         bool       `json:",omitzero"`
 	Revisions                []revision `json:",omitzero"`
-	Names                    []string   `json:",omitzero"`
+	Names, Lost              []string   `json:",omitzero"`
 	Cohort, Holders, Missing []string   `json:",omitzero"`
 	Content, Said            string     `json:",omitzero"`
 
@@ -125,6 +125,9 @@ var inquiryRules = []struct {
 		// A tombstone is absent, so only a block that is never deleted must be found.
 		return (q.Code == done || !slices.Contains(busy, q.Block)) && e.savedBefore(q, func(w *call) bool { return newest(q).before(w.Revision) })
 	}},
+	{"where calls no file lost", withinF, func(q *inquiry) bool { return answerOf(where)(q) && q.Block == atlas }, func(q *inquiry, _ evidence) bool {
+		return len(q.Lost) > 0
+	}},
 	{"where accounts for each seat", anyFaults, answerOf(where), func(q *inquiry, _ evidence) bool {
 		return slices.ContainsFunc(q.Cohort, func(id string) bool {
 			holds := slices.Contains(q.Holders, id)
@@ -189,6 +192,7 @@ func TestEachRuleOfInquiriesCatchesItsViolation(t *testing.T) {
 		"a saved file is not absent":   {Op: aFile, Code: absent},
 		"a list is whole":              {Op: list},
 		"a list invents nothing":       {Op: list, Names: ids("rumour")},
+		"where calls no file lost":     {Op: where, Block: atlas, Lost: ids("page")},
 		"where finds the newest":       {Op: where, Block: daybook, Code: absent},
 		"where accounts for each seat": {Op: where, Cohort: ids("a"), Holders: ids("a"), Out: ids("a")},
 	}

@@ -273,7 +273,11 @@ func (l *load) judge() {
 	must(t, os.WriteFile(filepath.Join(l.net.dir, "record.jsonl"), lines.Bytes(), 0o644))
 	covered, broken := judge(l.record)
 	t.Logf("%d calls; by exit code %v; by rule %v", len(l.record), outcomes, covered)
+	tallied.count("calls", len(l.record))
 	for _, rule := range rules {
+		if rule.reach >= l.faults {
+			tallied.add(rule.name, covered[rule.name], len(broken[rule.name]))
+		}
 		switch calls := broken[rule.name]; {
 		case len(calls) == 0:
 		case rule.reach < l.faults:

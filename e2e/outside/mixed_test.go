@@ -35,10 +35,14 @@ type mixedLoad struct {
 }
 
 // startMixedLoad starts all the clients. A revocation is given so long to reach every peer that can vote.
-func (n *network) startMixedLoad(lease time.Duration) *mixedLoad {
+// The earlier calls are judged with theirs.
+func (n *network) startMixedLoad(lease time.Duration, earlier ...*call) *mixedLoad {
 	m := &mixedLoad{tenant: n.withQuota("1MB").newRecord()}
 	n.t.Cleanup(m.judge) // after that of the calls, which stops the clients
 	m.load = n.startLoad()
+	for _, c := range earlier {
+		m.load.note(c)
+	}
 	m.also(n.newBrowser(), call{Client: "clerk", Op: put, Block: daybook}, 9000, 400*time.Millisecond)
 	m.also(n.newBrowser(), call{Client: "daybook reader", Op: get, Block: daybook}, 0, 200*time.Millisecond)
 	m.repeat(2*time.Second, m.pruner(n.newShell()))
@@ -91,7 +95,7 @@ type item struct {
 	Name, Revision, Path, SHA256 string
 	Fresh, Gap, Unconfirmed      bool
 	Unlisted                     bool
-	Cohort, Holders              []string
+	Cohort, Holders, Lost        []string
 	Missing                      []struct{ Peer string }
 }
 
@@ -116,7 +120,7 @@ func (m *mixedLoad) ask(s *shell, q *inquiry, args ...string) {
 }
 
 func (q *inquiry) take(it item) {
-	q.Gap, q.Cohort, q.Holders = q.Gap || it.Gap, it.Cohort, it.Holders
+	q.Gap, q.Cohort, q.Holders, q.Lost = q.Gap || it.Gap, it.Cohort, it.Holders, it.Lost
 	for _, seat := range it.Missing {
 		q.Missing = append(q.Missing, seat.Peer)
 	}
@@ -278,25 +282,42 @@ func parsePage(page string) (name string, edition int) {
 
 // archivist saves new editions of one folder, and in between adds folders under new names.
 func (m *mixedLoad) archivist(s *shell, folder string) func(int) {
-	source, receipt := s.home+".source", s.home+".receipt"
 	return func(turn int) {
-		name, edition := folder, turn
 		if turn%2 == 0 {
-			name, edition = fmt.Sprint(filepath.Base(folder), turn), 0
+			m.add(s, fmt.Sprint(filepath.Base(folder), turn), 0)
+		} else {
+			m.add(s, folder, turn)
 		}
-		c := &call{Client: s.home, Op: put, Block: name, Content: fmt.Sprint(name, " ", edition), Folder: true, OnParent: true}
-		if err := writeTree(source, name, edition); err != nil {
-			m.net.t.Error(err)
-		}
-		r, took := s.run("add", source, name, "--receipt", receipt)
-		it := c.takeResult(r, took)
-		if c.Unlisted = it.Unlisted; c.saved() {
-			if v := lanternpost(s.home, nil, "verify", receipt, source); v.code != done {
-				c.BadProof = v.String()
-			}
-		}
-		m.load.note(c)
 	}
+}
+
+// rivals has two archivists add different editions of one folder at once, and then restores it.
+func (m *mixedLoad) rivals(folder string) func(int) {
+	shells := []*shell{m.net.newShell(), m.net.newShell()}
+	return func(turn int) {
+		var both sync.WaitGroup
+		for i, s := range shells {
+			both.Go(func() { m.add(s, folder, 2*turn+i) })
+		}
+		both.Wait()
+		m.restore(shells[turn%2], &call{Op: get, Block: folder})
+	}
+}
+
+func (m *mixedLoad) add(s *shell, name string, edition int) {
+	source, receipt := s.home+".source", s.home+".receipt"
+	c := &call{Client: s.home, Op: put, Block: name, Content: fmt.Sprint(name, " ", edition), Folder: true, OnParent: true}
+	if err := writeTree(source, name, edition); err != nil {
+		m.net.t.Error(err)
+	}
+	r, took := s.run("add", source, name, "--receipt", receipt)
+	it := c.takeResult(r, took)
+	if c.Unlisted = it.Unlisted; c.saved() {
+		if v := lanternpost(s.home, nil, "verify", receipt, source); v.code != done {
+			c.BadProof = v.String()
+		}
+	}
+	m.load.note(c)
 }
 
 // hasty gives its writes so little time, or interrupts them so soon, that they end at any step.
@@ -557,8 +578,13 @@ func (m *mixedLoad) judge() {
 		}
 	}
 	t.Logf("%d inquiries; by exit code %v; by rule %v", len(m.inquiries), outcomes, covered)
+	tallied.count("other requests", len(m.inquiries))
 	for _, rule := range inquiryRules {
-		if bad := broken[rule.name]; len(bad) > 0 && rule.reach >= m.faults {
+		if rule.reach < m.faults {
+			continue
+		}
+		bad := broken[rule.name]
+		if tallied.add(rule.name, covered[rule.name], len(bad)); len(bad) > 0 {
 			t.Errorf("%d inquiries broke %q, first %.1500s", len(bad), rule.name, fmt.Sprintf("%+v", bad[0]))
 		}
 	}

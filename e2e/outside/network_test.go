@@ -33,8 +33,17 @@ type node struct {
 	Argv          []string
 
 	process  *os.Process
+	within   []string        // a command to start it under, if any
 	outages  []span          // when it was certainly dead or paused
 	replaced []time.Duration // when it was out, and no cohort was seen to need it
+}
+
+// flag returns the value of a flag on its command line, or "".
+func (n *node) flag(name string) string {
+	if i := slices.Index(n.Argv, name); i >= 0 {
+		return n.Argv[i+1]
+	}
+	return ""
 }
 
 func (n *node) store() string { return filepath.Join(n.Dir, "store") }
@@ -48,9 +57,14 @@ func startNetwork(t *testing.T, peers int) *network {
 
 func (n *network) launch(flags ...string) {
 	folder := filepath.Join(n.dir, "network")
+	n.launchIn(folder, append([]string{"--dir", folder, "--listen", "127.0.0.1:0"}, flags...)...)
+}
+
+// launchIn runs `up` with just these flags, and expects its network in a folder.
+func (n *network) launchIn(folder string, flags ...string) {
 	file := filepath.Join(folder, "network.json")
 	os.Remove(file)
-	n.up = n.spawn("up", slices.Concat(n.within, []string{filepath.Join(bin, "lanternpost"), "up", "--dir", folder, "--listen", "127.0.0.1:0"}, flags))
+	n.up = n.spawn("up", slices.Concat(n.within, []string{filepath.Join(bin, "lanternpost"), "up"}, flags))
 	eventually(n.t, "the network is up", func() error {
 		text, err := os.ReadFile(file)
 		if err == nil {
@@ -122,7 +136,7 @@ func (n *network) kill(nodes ...*node) {
 func (n *network) start(nodes ...*node) {
 	for _, node := range nodes {
 		node.comesBack()
-		node.process = n.spawn(filepath.Base(node.Dir), node.Argv)
+		node.process = n.spawn(filepath.Base(node.Dir), slices.Concat(node.within, node.Argv))
 	}
 }
 

@@ -44,6 +44,9 @@ const (
 
 var bin string
 
+// beforeCaveats is set while bin has the programs of 7df0df12, which never exit with withCaveat.
+var beforeCaveats bool
+
 func TestMain(m *testing.M) {
 	if flag.Parse(); *programs != "" {
 		bin = *programs
@@ -151,7 +154,7 @@ var warningOfCaveat = regexp.MustCompile(`is (unconfirmed|unanchored|forked):|ma
 // delivered counts an answer with a caveat as done. Every run is also held to the rule that a command
 // which delivers an answer exits with withCaveat exactly if it warns of one.
 func delivered(args []string, r result) result {
-	if len(args) == 0 || !slices.Contains([]string{"get", "restore", "log", "ls"}, args[0]) || slices.Contains(args, "--allow-unconfirmed") {
+	if beforeCaveats || len(args) == 0 || !slices.Contains([]string{"get", "restore", "log", "ls"}, args[0]) || slices.Contains(args, "--allow-unconfirmed") {
 		return r
 	}
 	switch warned := warningOfCaveat.MatchString(r.stderr); {

@@ -55,6 +55,9 @@ type call struct {
 	Revision     revision `json:",omitzero"`
 	Content      string   `json:",omitzero"` // a digest; no two puts send the same bytes
 	Fresh, Gap   bool     `json:",omitzero"`
+	Dubious      bool     `json:",omitzero"` // a read was forked or unanchored
+	Doubtful     bool     `json:",omitzero"` // what a command has printed calls for a caveat
+	Caveat       bool     `json:",omitzero"` // it has exited with one
 	Cause        string   `json:",omitzero"` // whom the gateway blames
 	BadProof     string   `json:",omitzero"`
 	Said         string   `json:",omitzero"`
@@ -147,6 +150,10 @@ var rules = []rule{
 	{"proof verifies", anyFaults, func(c *call) bool { return c.Code == done }, func(c *call, _ []*call) bool {
 		return c.BadProof != ""
 	}},
+	{"a caveat exactly in doubt", anyFaults, func(c *call) bool { return c.Doubtful || c.Caveat }, func(c *call, _ []*call) bool {
+		return c.Doubtful != c.Caveat
+	}},
+	{"anchored and unforked", withinF, readBack, func(c *call, _ []*call) bool { return c.Dubious }},
 	{"nothing invented", anyFaults, readBack, unless(func(c, w *call) bool {
 		return w.isWrite() && w.Content == c.Content && w.Began < c.Ended
 	})},

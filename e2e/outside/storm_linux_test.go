@@ -33,6 +33,10 @@ type storm struct {
 	disks  map[*node]*disk
 	liars  map[*node]*rpc.Client
 
+	moreOutages []fault
+	upheavals   []func() // faults of all the nodes, one of which ends each round
+	harmed      bool     // a bad peer's disk has been
+
 	ongoing map[*node]ending
 	shaken  []*node               // their disks have just come back
 	watched map[*node]*os.Process // peers that have run on through that, and may yet find that a sync has failed
@@ -53,30 +57,49 @@ type fault struct {
 var leases = map[string]time.Duration{"local": 5 * time.Second, "public": 20 * time.Second}
 
 func startStorm(t *testing.T, timing string, haveDisks bool) *storm {
-	n := foundNetwork(t, 9, nil, "--timing", timing, "--seats-per-peer", "4")
+	s := newStorm(foundForStorm(t, timing), timing)
+	s.restartAll(haveDisks)
+	s.startLoad(timing)
+	return s
+}
+
+func foundForStorm(t *testing.T, timing string) *network {
+	return foundNetwork(t, 9, nil, "--timing", timing, "--seats-per-peer", "4")
+}
+
+// newStorm takes a name, so that storms with one seed differ.
+func newStorm(n *network, name string) *storm {
 	s := &storm{
-		network: n, random: rand.New(rand.NewPCG(*stormSeed, uint64(len(timing)))), bad: n.withRole("peer")[:2],
+		network: n, random: rand.New(rand.NewPCG(*stormSeed, uint64(len(name)))), bad: n.withRole("peer")[:2],
 		disks: map[*node]*disk{}, liars: map[*node]*rpc.Client{}, ongoing: map[*node]ending{}, fired: map[string]int{},
 		watched: map[*node]*os.Process{},
 	}
-	for _, node := range n.Nodes {
-		n.shutDown(node)
-		if node.Role == "peer" { // so that it keeps its address
+	s.upheavals = []func(){s.leaveTheStaleAlone, s.blackOut}
+	n.t.Cleanup(s.conclude)
+	return s
+}
+
+func (s *storm) restartAll(haveDisks bool) {
+	for _, node := range s.Nodes {
+		s.shutDown(node)
+		if strings.HasSuffix(node.flag("--listen"), ":0") { // so that it keeps its address
 			node.Argv[slices.Index(node.Argv, "--listen")+1] = newAddress() + ":4640"
 		}
 		if haveDisks {
-			s.disks[node] = newDisk(t, node.Dir)
+			s.disks[node] = newDisk(s.t, node.Dir)
 		}
-		n.start(node)
+		s.start(node)
 	}
-	t.Cleanup(s.conclude)
-	s.load = n.startMixedLoad(leases[timing])
+}
+
+func (s *storm) startLoad(timing string, earlier ...*call) {
+	s.load = s.startMixedLoad(leases[timing], earlier...)
 	s.load.works("at first")
-	return s
 }
 
 func (s *storm) tell(what string, victims ...*node) {
 	s.fired[what]++
+	tallied.fault(what)
 	fmt.Fprint(&s.story, now(), " ", what)
 	for _, victim := range victims {
 		fmt.Fprintf(&s.story, " %s %s %.8s", victim.Role, filepath.Base(victim.Dir), victim.ID)
@@ -93,9 +116,11 @@ func (s *storm) conclude() {
 	logs, _ := filepath.Glob(filepath.Join(s.dir, "*.log"))
 	for _, name := range logs {
 		log, _ := os.ReadFile(name)
+		tallied.add(noCrash, 1, 0)
 		for _, crash := range crashes.FindAll(log, -1) {
 			// That is how CometBFT ends a steward whose disk does not even let it list its log.
 			if !bytes.Contains(crash, []byte("consensus/data/cs.wal")) {
+				tallied.add(noCrash, 0, 1)
 				s.t.Errorf("%s has a crash: %s", name, crash)
 			}
 		}
@@ -109,7 +134,7 @@ func (s *storm) outages() []fault {
 			return func() { s.start(victim) }
 		}
 	}
-	return []fault{
+	return append([]fault{
 		{"kill", restart(s.kill)},
 		{"stop", restart(s.shutDown)},
 		{"power cut", restart(s.cutPower)},
@@ -117,7 +142,7 @@ func (s *storm) outages() []fault {
 			s.signal(syscall.SIGSTOP, victim)
 			return func() { s.signal(syscall.SIGCONT, victim) }
 		}},
-	}
+	}, s.moreOutages...)
 }
 
 // cutPower freezes nodes, drops what they have not synced, and ends them.
@@ -156,6 +181,7 @@ func awaitStop(nodes []*node) {
 }
 
 func (s *storm) harms() []fault {
+	s.harmed = true
 	offline := func(victim *node, change func()) {
 		s.kill(victim)
 		change()
@@ -255,14 +281,14 @@ func (s *storm) start(nodes ...*node) {
 			s.network.start(node)
 			continue
 		}
-		host, _, _ := strings.Cut(node.Argv[slices.Index(node.Argv, "--listen")+1], ":")
-		spec, _ := json.Marshal(map[string]any{"Role": "peer", "Listen": []string{"/ip4/" + host + "/tcp/4640"}})
+		host, port, _ := strings.Cut(node.flag("--listen"), ":")
+		spec, _ := json.Marshal(map[string]any{"Role": "peer", "Listen": []string{"/ip4/" + host + "/tcp/" + port}})
 		must(s.t, os.WriteFile(filepath.Join(node.Dir, "lab.json"), spec, 0o600))
 		ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 		must(s.t, err)
 		theirs := os.NewFile(uintptr(ends[1]), "control")
 		node.comesBack()
-		node.process = s.spawn(filepath.Base(node.Dir), []string{filepath.Join(bin, "lanternlab"), "node", node.Dir}, theirs, theirs)
+		node.process = s.spawn(filepath.Base(node.Dir), slices.Concat(node.within, []string{filepath.Join(bin, "lanternlab"), "node", node.Dir}), theirs, theirs)
 		theirs.Close()
 		s.liars[node] = rpc.NewClient(os.NewFile(uintptr(ends[0]), "control"))
 	}
@@ -369,20 +395,24 @@ func (s *storm) rage(misbehave func()) {
 			}
 		}
 		s.heal(forever)
-		[]func(){s.leaveTheStaleAlone, s.blackOut}[i%2]()
-		s.load.works("between rounds")
+		s.upheavals[i%len(s.upheavals)]()
+		s.check(resumes, func() { s.load.works("between rounds") })
 	}
 }
 
 // settle reads everything back, and wants no finding of anything that has not happened.
 func (s *storm) settle() {
-	s.load.allWorks("in the end")
+	s.check(resumes, func() { s.load.allWorks("in the end") })
 	s.tend()
-	s.load.finish(0)
+	s.check(readBackAndRepaired, func() { s.load.finish(0) })
+	s.check(trueFindings, s.findsOnlyWhatHappened)
+}
+
+func (s *storm) findsOnlyWhatHappened() {
 	s.load.excuseWriteOffs()
 	eventually(s.t, "the findings are true", func() (err error) {
 		for _, f := range s.findings() {
-			unnamed := f.Peer == "" && (f.Kind == "corruption" && len(s.liars) == 0 || f.Kind == "bad-proof" && len(s.liars) > 0)
+			unnamed := f.Peer == "" && (f.Kind == "corruption" && s.harmed || f.Kind == "bad-proof" && len(s.liars) > 0)
 			ofTheBad := unnamed || slices.ContainsFunc(s.bad, func(peer *node) bool { return peer.ID == f.Peer })
 			harmless := f.Kind == "omission" || f.Kind == "incomplete-handover" || f.Kind == "loss" && f.Resolved
 			if !harmless && s.load.faults == withinF && (!ofTheBad || slices.Contains([]string{"loss", "unbacked", "fork", "clash"}, f.Kind)) {
@@ -412,19 +442,31 @@ func TestTheMixedLoadAmidBadDisksGetsNoWrongAnswer(t *testing.T) {
 
 func TestTheMixedLoadAmidLiarsGetsNoWrongAnswer(t *testing.T) {
 	underBothTimings(t, func(s *storm) {
-		turn := 0
-		s.rage(func() {
-			if turn++; turn%3 == 1 {
-				s.lie(lies[(turn/3+int(*stormSeed))%len(lies)], lies[s.random.IntN(len(lies))])
-			}
-		})
-		told := s.told()
-		if s.t.Logf("replies that were falsified: %v", told); len(told) == 0 {
-			s.t.Error("no lie was told")
-		}
-		s.lie()
+		s.rage(s.changingLies())
+		s.endLies()
 		s.settle()
 	})
+}
+
+// changingLies returns what gives the bad peers two other lies at every third call.
+func (s *storm) changingLies() func() {
+	turn := 0
+	return func() {
+		if turn++; turn%3 == 1 {
+			s.lie(lies[(turn/3+int(*stormSeed))%len(lies)], lies[s.random.IntN(len(lies))])
+		}
+	}
+}
+
+func (s *storm) endLies() {
+	told := s.told()
+	if s.t.Logf("replies that were falsified: %v", told); len(told) == 0 {
+		s.t.Error("no lie was told")
+	}
+	for _, count := range told {
+		tallied.count("falsified replies", int(count))
+	}
+	s.lie()
 }
 
 // Nothing else is wrong, and the public timers leave the liars in their seats. So every kind of request must work beside them.
@@ -470,10 +512,13 @@ func TestMembersThatKeepCopiesBackAreReported(t *testing.T) {
 	s.settle()
 }
 
-// Far more than f disks are emptied, twice. Whatever misses something that was saved must say that it has a gap.
 func TestTheMixedLoadIsToldOfEveryGap(t *testing.T) {
 	onlyIfLong(t)
-	s := startStorm(t, "local", false)
+	startStorm(t, "local", false).loseMost()
+}
+
+// loseMost empties far more than f disks, twice. Whatever misses something that was saved must say that it has a gap.
+func (s *storm) loseMost() {
 	s.load.faults, s.load.tenant.faults = anyLosses, anyLosses
 	s.load.allWorks("at first")
 	peers := s.withRole("peer")
@@ -488,12 +533,18 @@ func TestTheMixedLoadIsToldOfEveryGap(t *testing.T) {
 		}
 		s.heal(forever)
 	}
-	s.awaitStatus("the gaps are written off", func(s status) bool { return s.Incomplete == 0 && s.WriteOffs > 0 })
-	s.awaitVerdict(damaged, "write-off")
-	s.reported("the write-off", func(f finding) bool { return f.Kind == "write-off" })
+	s.check(lossReported, func() {
+		s.awaitStatus("the gaps are written off", func(s status) bool { return s.Incomplete == 0 && s.WriteOffs > 0 })
+		s.awaitVerdict(damaged, "write-off")
+		s.reported("the write-off", func(f finding) bool { return f.Kind == "write-off" })
+	})
+	s.check(worksAfterLoss, s.worksAfterTheWriteOff)
+}
+
+func (s *storm) worksAfterTheWriteOff() {
 	since := now()
 	s.load.works("after the write-off")
-	eventually(t, "folders are added again", func() error {
+	eventually(s.t, "folders are added again", func() error {
 		if min(s.load.lately(atlas, 1).Began, s.load.lately(guide, 1).Began) < since {
 			return errors.New("not yet")
 		}

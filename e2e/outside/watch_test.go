@@ -245,8 +245,10 @@ func (l *load) judgeLooks() {
 	text, _ := json.MarshalIndent(l.looks, "", " ")
 	must(t, os.WriteFile(filepath.Join(l.net.dir, "looks.json"), text, 0o644))
 	t.Logf("%d looks; by state %v", len(l.looks), states)
+	tallied.count("looks at the verdict", len(l.looks))
 	for name, broken := range lookRules {
-		if bad := slices.DeleteFunc(slices.Clone(l.looks), func(k look) bool { return !broken(k, l.record) }); len(bad) > 0 {
+		bad := slices.DeleteFunc(slices.Clone(l.looks), func(k look) bool { return !broken(k, l.record) })
+		if tallied.add(name, len(l.looks), len(bad)); len(bad) > 0 {
 			t.Errorf("%d looks broke %q, first %+v", len(bad), name, bad[0])
 		}
 	}
