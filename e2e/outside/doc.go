@@ -8,5 +8,7 @@
 //
 //	go test ./e2e/outside -v -count=1 -timeout 30m -long
 //
+// TestEveryPromise, among those, ends with a table of the promises. See docs/promises.md.
+//
 // A test that fails keeps its network's folder and its record, and says where.
 package outside
