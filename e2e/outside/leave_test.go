@@ -196,7 +196,6 @@ func TestHomesThatWereIdleWhileEveryStewardWasReplacedFindTheNewOnes(t *testing.
 
 // replaceFirstSteward returns the new council.
 func (n *network) replaceFirstSteward(council []*node) []*node {
-	flag := func(s *node, name string) string { return s.Argv[slices.Index(s.Argv, name)+1] }
 	serving := script{n.t, n, council[1].Dir}
 	serving.exits(done, "stewards")
 	home, _ := n.newHome()
@@ -210,7 +209,7 @@ func (n *network) replaceFirstSteward(council []*node) []*node {
 
 	next, nominate := append(slices.Clone(council[1:]), heir), []string{"nominate"}
 	for _, s := range next {
-		nominate = append(nominate, "--steward", fmt.Sprintf("%s,%s,%s", s.ID, flag(s, "--listen"), flag(s, "--consensus")))
+		nominate = append(nominate, "--steward", fmt.Sprintf("%s,%s,%s", s.ID, s.flag("--listen"), s.flag("--consensus")))
 	}
 	for _, voter := range council[1:] {
 		eventually(n.t, "a steward votes", func() error {

@@ -313,7 +313,7 @@ func (m *mixedLoad) add(s *shell, name string, edition int) {
 	r, took := s.run("add", source, name, "--receipt", receipt)
 	it := c.takeResult(r, took)
 	if c.Unlisted = it.Unlisted; c.saved() {
-		if v := lanternpost(s.home, nil, "verify", receipt, source); v.code != done {
+		if v := lanternpost(s.home, nil, "verify", "--genesis", m.net.Genesis, receipt, source); v.code != done {
 			c.BadProof = v.String()
 		}
 	}

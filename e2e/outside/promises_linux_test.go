@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -26,6 +28,7 @@ var promiseNetworks = []struct {
 	{"upgrade", stormAcrossTheUpgrade},
 	{"up", stormOnTheReadmesNetwork},
 	{"disks", stormOnRealDisks},
+	{"turnover", stormOfTurnover},
 	{"losses", func(t *testing.T) {
 		s := newFullStorm(foundForStorm(t, "local"), "losses", false)
 		s.startLoad("local")
@@ -165,7 +168,7 @@ func (s *storm) settleAll(timing string) {
 					return errors.New(r.String())
 				}
 				var v struct{ Verdict string }
-				if r := lanternpost(reader.home, nil, "verify", "--json", proof, output); r.decode(&v) != nil || v.Verdict != "anchored" {
+				if r := lanternpost(reader.home, nil, "verify", "--json", "--genesis", s.Genesis, proof, output); r.decode(&v) != nil || v.Verdict != "anchored" {
 					return errors.New(r.String())
 				}
 				return nil
@@ -274,12 +277,76 @@ func stormAcrossTheUpgrade(t *testing.T) {
 		eventually(t, "three stewards have voted", vote)
 		s.awaitLevels("the level has risen", func(l levels) bool { return l.Level == 5 })
 	})
-	s.check(survivesUpgrade, func() {
-		for _, w := range earlier {
-			if w.saved() && !w.Folder { // settling restores the folders
-				s.load.survives(w)
-			}
+	s.check(survivesUpgrade, func() { s.allSurvive(earlier) })
+	s.settleAll("local")
+}
+
+// allSurvive reads back the saved writes to the busy blocks. Settling reads the rest.
+func (s *storm) allSurvive(calls []*call) {
+	for _, w := range calls {
+		if w.saved() && slices.Contains(busy, w.Block) {
+			s.load.survives(w)
+		}
+	}
+}
+
+// The honest founders leave for as many newcomers, and their folders are deleted. The two that
+// claim copies which they lack then die for good, so that no signer is left. A steward is replaced too.
+func stormOfTurnover(t *testing.T) {
+	s := newStorm(foundForStorm(t, "local"), "turnover")
+	s.restartAll(false)
+	s.startFullLoad("local")
+	s.check(omissionsReported, s.keepCopiesBack)
+	s.lie("bluff", "stale")
+	founders, earlier := s.withRole("peer"), s.load.calls()
+	for i := range founders {
+		s.joinAs(fmt.Sprint("heir", i))
+	}
+	outagesUntil := func(over func() bool) {
+		for ; !over(); time.Sleep(time.Second) {
+			s.heal(now())
+			s.strike(s.outages(), without(s.Nodes, founders...), 1)
+		}
+		s.heal(forever)
+	}
+	var gone atomic.Int32
+	leavers := without(founders, s.bad...)
+	s.check(foundersLeave, func() {
+		var leaving sync.WaitGroup
+		defer leaving.Wait()
+		for _, peer := range leavers {
+			s.tell("leave", peer)
+			leaving.Go(func() {
+				defer gone.Add(1)
+				if r := lanternpost(peer.Dir, nil, "leave"); r.code != done {
+					t.Errorf("%s: %v", peer.Dir, r)
+				} else if err := os.RemoveAll(peer.Dir); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		outagesUntil(func() bool { return int(gone.Load()) == len(leavers) })
+		for _, peer := range leavers {
+			s.awaitEnd(peer.process)
 		}
 	})
+	s.endLies()
+	s.tell("death of the last signers", s.bad...)
+	s.kill(s.bad...)
+	s.Nodes = without(s.Nodes, founders...)
+
+	// An offline verifier needs the genesis file with the change in it, which each steward writes.
+	council := s.withRole("steward")
+	must(t, os.Symlink(filepath.Join(council[1].Dir, "genesis.json"), s.Genesis+".new"))
+	must(t, os.Rename(s.Genesis+".new", s.Genesis))
+	s.tell("steward replaced", council[0])
+	s.check(councilChanges, func() {
+		s.replaceFirstSteward(council)
+		s.load.works("under the new council")
+	})
+	s.Nodes = without(s.Nodes, council[0])
+	end := now() + *stormTime/2
+	outagesUntil(func() bool { return now() > end })
+	s.check(outlastsSigners, func() { s.allSurvive(earlier) })
 	s.settleAll("local")
 }

@@ -313,7 +313,7 @@ func (s *storm) lie(lies ...string) {
 			}
 		}
 	}
-	s.tell(fmt.Sprint("lies ", min(len(lies), 1) > 0))
+	s.tell("change of lies")
 	fmt.Fprintln(&s.story, lies)
 }
 
@@ -504,12 +504,17 @@ func (s *storm) noLiarHolds(lie string) {
 func TestMembersThatKeepCopiesBackAreReported(t *testing.T) {
 	onlyIfLong(t)
 	s := startStorm(t, "local", false)
+	s.keepCopiesBack()
+	s.lie()
+	s.settle()
+}
+
+// keepCopiesBack has the bad peers do that, and waits until both are reported.
+func (s *storm) keepCopiesBack() {
 	s.lie([]string{"drop", "withhold", "deny"}[*stormSeed%3])
 	for _, liar := range s.bad {
 		s.reported("an omission", func(f finding) bool { return f.Kind == "omission" && f.Peer == liar.ID })
 	}
-	s.lie()
-	s.settle()
 }
 
 func TestTheMixedLoadIsToldOfEveryGap(t *testing.T) {

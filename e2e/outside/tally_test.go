@@ -23,10 +23,17 @@ const (
 	stamped             = "a saved revision gets its stamp"
 	levelByMotion       = "the level rises at the third vote"
 	survivesUpgrade     = "all outlasts the upgrade"
+	omissionsReported   = "omissions are reported"
+	foundersLeave       = "the founders leave"
+	councilChanges      = "a steward is replaced"
+	outlastsSigners     = "all outlasts its signers"
 	noCrash             = "no crash in a log"
 )
 
-var steps = []string{resumes, readBackAndRepaired, trueFindings, lossReported, worksAfterLoss, stewardsBack, stamped, levelByMotion, survivesUpgrade, noCrash}
+var steps = []string{
+	resumes, readBackAndRepaired, trueFindings, lossReported, worksAfterLoss, stewardsBack, stamped, levelByMotion, survivesUpgrade,
+	omissionsReported, foundersLeave, councilChanges, outlastsSigners, noCrash,
+}
 
 // bearsOn says which rows of docs/promise-list.md each rule and step is evidence for.
 var bearsOn = map[string]string{
@@ -81,6 +88,10 @@ var bearsOn = map[string]string{
 	stamped:             "P46 P46a",
 	levelByMotion:       "P71 P91",
 	survivesUpgrade:     "P89",
+	omissionsReported:   "P5 P62",
+	foundersLeave:       "P58",
+	councilChanges:      "P70",
+	outlastsSigners:     "P6 P53 P58",
 	noCrash:             "P10",
 }
 
