@@ -36,7 +36,7 @@ func (s *storm) allowCuts() {
 		rules = append(rules, fmt.Sprintf("meta skgid %d meta mark set %[1]d", s.mark(node)))
 	}
 	s.firewall("output", rules...)
-	s.upheavals = append(s.upheavals, s.partition)
+	s.upheavals = append(s.upheavals, s.partition, s.swapTheReachable)
 	s.moreOutages = append(s.moreOutages,
 		fault{"cut off", func(victim *node) func() {
 			undo := s.firewall("input", append(dropTo("", victim), fmt.Sprintf("meta mark %d drop", s.mark(victim)))...)
@@ -81,4 +81,23 @@ func (s *storm) partition() {
 	}
 	defer s.firewall("input", rules...)()
 	time.Sleep(8 * time.Second)
+}
+
+// swapTheReachable has two honest peers miss some writes, and then be the only honest ones within reach.
+// Unlike members that have restarted, they have kept their leases, and still confirm what they have.
+func (s *storm) swapTheReachable() {
+	honest := without(s.withRole("peer"), s.bad...)
+	s.random.Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
+	s.tell("stale members with leases alone", honest[:2]...)
+	reachTheStale := s.firewall("input", dropTo("", honest[:2]...)...)
+	time.Sleep(4 * time.Second)
+	var rules []string
+	for _, peer := range without(s.withRole("peer"), honest[:2]...) {
+		if slices.Contains(honest, peer) || len(s.liars) == 0 {
+			rules = append(rules, dropTo("", peer)...)
+		}
+	}
+	defer s.firewall("input", rules...)()
+	reachTheStale()
+	time.Sleep(5 * time.Second)
 }

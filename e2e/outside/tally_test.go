@@ -40,7 +40,7 @@ var bearsOn = map[string]string{
 	"documented outcome":        "P27 P80",
 	"proof verifies":            "P1 P3 P42",
 	"a caveat exactly in doubt": "P28 P80",
-	"anchored and unforked":     "P14 P46a",
+	"anchored and unforked":     "P46a",
 	"nothing invented":          "P3 P10 P37 P52 P83",
 	"floor":                     "P2 P10 P83",
 	"one proposal":              "P14",
