@@ -503,6 +503,20 @@ test("a copy reads a folder of 753a175, and no other network's", async (t) => {
   await r.page.locator("a.entry.file").first().click();
   await r.downloads();
   await r.sees("Every byte checked.");
+
+  // Without its stamp that proof is unanchored, once its charter has expired. A proof with no stamp ends with a zero in its place.
+  const [stamped, old, honest] = [unzip("proof"), parseGenesis(`${unzip("genesis.json")}`), r.gateway.conduct];
+  const unstamped = [...stamped.keys()].map((end) => Buffer.concat([stamped.subarray(0, end), Buffer.of(0)])).find((cut) => {
+    try {
+      return verifyProof(old, cut, 0n);
+    } catch {
+      return false;
+    }
+  })!;
+  r.gateway.conduct = async (path, real) => (path.endsWith("proof") ? ok(unstamped) : honest(path, real));
+  await r.page.clock.setFixedTime(Date.now() + 365 * 86_400_000);
+  await r.page.reload();
+  await r.sees("The proof is unanchored.", "0123456789abcde");
 });
 
 test("an old copy learns of new stewards, but only from those whom it knows", async (t) => {
