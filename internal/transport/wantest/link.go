@@ -18,17 +18,6 @@ type Link struct {
 	Loss              float64       // the share of what it sends that is dropped at random
 }
 
-// Packets are handed over at the next multiple of tick, so that one wake-up serves all that are due, at every station.
-// To wake for each packet cost more than to pass it on. See journal/yardstick.md.
-const tick = 500 * time.Microsecond
-
-var firstTick = time.Now()
-
-// untilTick returns how long it is until the first tick after t.
-func untilTick(t time.Time) time.Duration {
-	return time.Until(firstTick.Add(t.Sub(firstTick).Truncate(tick) + tick))
-}
-
 // A shaper is one direction of a link: a first-in, first-out queue that drops at its tail.
 type shaper struct {
 	idleAt time.Time // when it will have sent all that it has
@@ -57,16 +46,15 @@ type station struct {
 
 	up     shaper                   // belongs to the host's transmit loop, as does latest
 	latest map[netip.Addr]time.Time // when its last packet to each address arrives
+	down   shaper                   // belongs to whoever is running drain
 
 	mu       sync.Mutex
-	incoming []flight // to the downlink, in order of arrival
-	down     shaper
-	crossing []flight // the downlink, in order of arrival at the host
+	incoming []flight // in order of arrival
 	timer    *time.Timer
 	draining bool
 }
 
-// A flight is a packet on its way.
+// A flight is a packet on its way to a station's downlink.
 type flight struct {
 	packet  packet
 	arrival time.Time
@@ -97,51 +85,32 @@ func (s *station) expect(f flight) {
 	}
 	s.incoming = slices.Insert(s.incoming, i, f)
 	if i == 0 && !s.draining {
-		s.setTimer()
+		s.timer.Reset(time.Until(f.arrival))
 	}
 }
 
-// drain passes the packets that have arrived into the downlink, hands the host those that have crossed it, and sets the timer for the next.
+// drain passes the packets that have arrived through the downlink, and sets the timer for the next.
 func (s *station) drain() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.draining {
 		return
 	}
-	now, link := time.Now(), &s.host.link
-	arrived := takeArrived(&s.incoming, now)
-	for _, f := range arrived {
-		if due, ok := s.down.admit(f.packet, f.arrival, link.DownBitsPerSecond, link.Queue); ok {
-			s.crossing = append(s.crossing, flight{f.packet, due})
-		}
-	}
-	crossed := takeArrived(&s.crossing, now)
 	s.draining = true
-	s.mu.Unlock()
-	for _, f := range crossed {
-		s.host.receive(f.packet)
+	for len(s.incoming) > 0 && time.Until(s.incoming[0].arrival) <= 0 {
+		f, link := s.incoming[0], &s.host.link
+		s.incoming[0], s.incoming = flight{}, s.incoming[1:]
+		s.mu.Unlock()
+		if due, ok := s.down.admit(f.packet, f.arrival, link.DownBitsPerSecond, link.Queue); ok {
+			time.Sleep(time.Until(due))
+			s.host.receive(f.packet)
+		}
+		s.mu.Lock()
 	}
-	s.mu.Lock()
 	s.draining = false
-	s.setTimer()
-}
-
-// takeArrived takes from the front of a queue the flights that have ended.
-func takeArrived(queue *[]flight, now time.Time) (arrived []flight) {
-	n := slices.IndexFunc(*queue, func(f flight) bool { return f.arrival.After(now) })
-	if n < 0 {
-		arrived, *queue = *queue, nil // which keeps no memory: most stations of a crowd are never used again
+	if len(s.incoming) > 0 {
+		s.timer.Reset(time.Until(s.incoming[0].arrival))
 	} else {
-		arrived, *queue = (*queue)[:n], (*queue)[n:]
-	}
-	return arrived
-}
-
-// setTimer has drain called when the next packet is due. One that is still on its way cannot overtake those in the downlink.
-func (s *station) setTimer() {
-	if len(s.crossing) > 0 {
-		s.timer.Reset(untilTick(s.crossing[0].arrival))
-	} else if len(s.incoming) > 0 {
-		s.timer.Reset(untilTick(s.incoming[0].arrival))
+		s.incoming = nil // most stations of a crowd are never used again
 	}
 }
