@@ -52,6 +52,9 @@ type Peers struct {
 	// NoDatagrams says that the caller's own line drops datagrams, so that its calls go by stream. The
 	// transport sets it, and clears it as soon as a probe is answered. It is worth keeping between runs.
 	NoDatagrams atomic.Bool
+	// Backlogged says that requests for bytes are waiting for room in the caller's window. The transport keeps it.
+	// A request that is sent on a guess would then save no time, and would take the room of one that is sure to bring bytes.
+	Backlogged atomic.Bool
 
 	mu        sync.Mutex
 	byID      *recent.Map[proof.Key, *Peer]

@@ -65,6 +65,27 @@ func TestAColdReaderGetsABlockOfAnySizeInOneRoundTrip(t *testing.T) {
 	}
 }
 
+// A guess past the end of a block holds a piece's room in the window for a round trip, and brings nothing.
+func TestAReaderWhoseWindowIsBackloggedAsksOnlyForPiecesThatExist(t *testing.T) {
+	for _, size := range []int{4 << 10, 512 << 10} {
+		f, vain := newFarCohort(size), 0
+		client := quorum.NewClient(f.net.Verifier(), 8, nil)
+		_, _ = client.Learn(routeTo(f.cohort))
+		client.Peers().Backlogged.Store(true)
+		link := rpctest.NewLink(f.net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			reply, delay := f.firstFlight(to, request)
+			if reply == missing {
+				vain++
+			}
+			return reply, delay
+		})
+		got, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()})
+		if err != nil || !got.Fresh || !bytes.Equal(got.Bytes, f.newest.Bytes) || vain > 0 {
+			t.Errorf("a read of %d bytes made %d requests in vain, and ended with %v", size, vain, err)
+		}
+	}
+}
+
 func TestOneBadMemberCostsASmallReadNoRoundTripAndALargeOneOnlyItsShare(t *testing.T) {
 	faults := map[string]func(f *farCohort, to proof.Contact, request wire.Message) (wire.Message, time.Duration){
 		"dead": func(*farCohort, proof.Contact, wire.Message) (wire.Message, time.Duration) { return nil, rpctest.Never },

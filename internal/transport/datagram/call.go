@@ -62,6 +62,7 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	if r.Bulk && (len(c.waiting) > 0 || !c.window.admits()) && !c.window.hasPlaceFor(p) {
 		c.Peers.Setbacks.Count(flow.WindowFull)
 		c.waiting, call.since = append(c.waiting, call), now
+		c.Peers.Backlogged.Store(true)
 		c.expect(call, now)
 		return effects{}
 	}
@@ -107,6 +108,9 @@ func (c *Client) admit(now time.Time) (todo []effects) {
 			call.started = now
 			todo = append(todo, c.request(call, now))
 		}
+	}
+	if len(c.waiting) == 0 && c.Peers.Backlogged.Load() {
+		c.Peers.Backlogged.Store(false)
 	}
 	return todo
 }

@@ -121,6 +121,34 @@ func TestRepliesArriveWhole(t *testing.T) {
 	callers.Wait()
 }
 
+func TestAClientIsBackloggedForAsLongAsCallsWaitForItsWindow(t *testing.T) {
+	const calls, length = 64, 64 << 10
+	answer := make(chan struct{})
+	_, target := listen(t, newKeys(), netip.MustParseAddrPort("127.0.0.1:0"), func(c *Call) {
+		go func() {
+			<-answer
+			sized(c)
+		}()
+	})
+	c, done := newClient(t), make(chan error, calls)
+	for i := range calls {
+		c.Go(Request{To: target, Body: be.AppendUint32(nil, length), Long: true, Bulk: true, Timeout: patience, Done: func(_ []byte, err error) { done <- err }})
+		if i == 0 && c.Peers.Backlogged.Load() {
+			t.Error("one call is a backlog")
+		}
+	}
+	if !c.Peers.Backlogged.Load() {
+		t.Error("three windows' worth of calls is no backlog")
+	}
+	close(answer)
+	for range calls {
+		must(t, <-done)
+	}
+	if c.Peers.Backlogged.Load() {
+		t.Error("the backlog has outlived its calls")
+	}
+}
+
 func TestRepliesSurviveABadNetwork(t *testing.T) {
 	_, server := listen(t, newKeys(), loopback, sized)
 	random := rand.New(rand.NewPCG(1, 2))
