@@ -1,18 +1,18 @@
 #!/usr/bin/env bash
 # Runs the scenarios by which performance is judged, and prints a line of figures for each.
 #
-#     sudo docs/scenarios/yardstick.sh SEED [routeless] [cold] [stress]
+#     sudo docs/scenarios/yardstick.sh SEED [routeless] [cold] [everyday] [stress]
 #
-# routeless and cold are the three networks with such readers; stress is the six scenarios below.
+# routeless and cold are the three networks with such readers; everyday is town on an ordinary day; stress is the six scenarios below.
 # The default is all of them. Runs go one at a time, each in a network namespace of its own.
 # It needs Linux, root, Go, jq and an idle machine with 32 cores. Each of the three networks takes up to five minutes.
 # A run whose delay line was late is void, and has no figures.
 # Each run's output is left in $OUT, or else in a new temporary folder.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-seed=${1:?usage: yardstick.sh SEED [routeless] [cold] [stress]}
+seed=${1:?usage: yardstick.sh SEED [routeless] [cold] [everyday] [stress]}
 shift
-[ $# -gt 0 ] || set -- routeless cold stress
+[ $# -gt 0 ] || set -- routeless cold everyday stress
 out=${OUT:-$(mktemp -d)}
 mkdir -p "$out"
 export seed out
@@ -45,6 +45,10 @@ for group; do
 	routeless | cold)
 		names+=({town,home,world}-"$group")
 		for network in town home world; do play "$network-$group" "$network" --cores 32 --readers "$group"; done
+		;;
+	everyday)
+		names+=(everyday)
+		play everyday docs/scenarios/everyday.toml --cores 32
 		;;
 	stress)
 		names+=(burst stall many siege busy-cohort crowd)

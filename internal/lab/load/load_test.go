@@ -39,10 +39,30 @@ func TestSharesTogetherMakeTheLoadThatWasAskedFor(t *testing.T) {
 		near("reads", verbs[Get], 180_000, 0.03)
 		near("writes", verbs[Put], 10_000, 0.03)
 		near("conditional writes", verbs[PutIf], 10_000, 0.03)
-		for rank, weight := range mix.Weights(mix.Blocks) {
+		for rank, weight := range mix.Weights(mix.Blocks, 1) {
 			near("calls on "+Name(rank), calls[Name(rank)], 200_000*weight, 0.2)
 			near("preloads of "+Name(rank), float64(preloads[Name(rank)]), 1, 0)
 		}
+	}
+}
+
+func TestWritesApartAreAsSkewedAsReadsButTowardsOtherBlocks(t *testing.T) {
+	mix := Mix{Seed: 1, Blocks: 100, Reads: 5000, Writes: 5000, Zipf: 0.99, Sizes: []int{16}, WritesApart: true, Clients: 1}
+	calls := map[Verb]map[string]float64{Get: {}, Put: {}}
+	for op := range mix.Ops(fleet.Share{N: 1}) {
+		if op.Due > 10*time.Second {
+			break
+		}
+		calls[op.Verb][op.Name]++
+	}
+	first, last := Name(0), Name(99)
+	for _, c := range [][2]float64{{calls[Get][first], calls[Get][last]}, {calls[Put][last], calls[Put][first]}} {
+		if c[0] < 9000 || c[1] > 200 {
+			t.Errorf("of 50,000 calls, the busiest block has %.0f and the quietest %.0f", c[0], c[1])
+		}
+	}
+	if got, want := calls[Get][last]+calls[Put][last], 100_000*mix.Weights(100, 1)[99]; math.Abs(got/want-1) > 0.05 {
+		t.Errorf("the block that is written most has %.0f calls, and its weight says %.0f", got, want)
 	}
 }
 

@@ -40,12 +40,21 @@ type Mix struct {
 	Zipf          float64
 	Sizes         []int
 	Resize        bool // each write draws its size anew
+	WritesApart   bool // the blocks that are read most are written least
 	Clients       int
 }
 
 // size is a property of the block, so that a rewrite does not change the mix on disk.
 func (m Mix) size(block int) int {
 	return m.Sizes[rand.NewPCG(m.Seed, uint64(block)).Uint64()%uint64(len(m.Sizes))]
+}
+
+// written returns the block that has the given rank among those written, from 0.
+func (m Mix) written(rank int) int {
+	if m.WritesApart {
+		return m.Blocks - 1 - rank
+	}
+	return rank
 }
 
 // client returns the n'th client of a share, which has at least one.
@@ -76,7 +85,8 @@ func (m Mix) Ops(share fleet.Share) iter.Seq[Op] {
 			block := keys.draw(random.Float64())
 			op := Op{Due: due, Client: m.client(share, random.Int()), Name: Name(block)}
 			if random.Float64()*(m.Reads+m.Writes) < m.Writes {
-				op.Verb, op.Size = Put, m.size(block)
+				block = m.written(block)
+				op.Verb, op.Name, op.Size = Put, Name(block), m.size(block)
 				if m.Resize {
 					op.Size = m.Sizes[random.IntN(len(m.Sizes))]
 				}
@@ -91,12 +101,18 @@ func (m Mix) Ops(share fleet.Share) iter.Seq[Op] {
 	}
 }
 
-// Weights returns the share of all calls that goes to each of the n busiest blocks.
-func (m Mix) Weights(n int) []float64 {
-	zeta := newZipf(m.Blocks, m.Zipf).zeta
-	weights := make([]float64, min(n, m.Blocks))
-	for rank := range weights {
-		weights[rank] = math.Pow(float64(rank+1), -m.Zipf) / zeta
+// Weights returns, by block, the share of all calls that goes to the n that are read most and the n
+// that are written most. A write counts as so many calls.
+func (m Mix) Weights(n int, callsPerWrite float64) map[int]float64 {
+	zeta, writes := newZipf(m.Blocks, m.Zipf).zeta, 0.0
+	if m.Writes > 0 {
+		writes = callsPerWrite * m.Writes / (m.Reads + callsPerWrite*m.Writes)
+	}
+	weights := make(map[int]float64)
+	for rank := range min(n, m.Blocks) {
+		weight := math.Pow(float64(rank+1), -m.Zipf) / zeta
+		weights[rank] += weight * (1 - writes)
+		weights[m.written(rank)] += weight * writes
 	}
 	return weights
 }

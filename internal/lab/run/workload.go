@@ -2,6 +2,7 @@ package run
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ func (r *runner) workload() workload {
 	mix := load.Mix{
 		Seed: r.Seed, Blocks: r.scale.Of(s.Load.Blocks), Clients: r.scale.Of(s.Load.Clients),
 		Reads: float64(r.scale.Of(s.Load.Reads)), Writes: float64(r.scale.Of(s.Load.Writes)),
-		Conditional: s.Load.Conditional, Zipf: s.Load.Zipf, Sizes: s.Load.Sizes, Resize: s.Load.Resize,
+		Conditional: s.Load.Conditional, Zipf: s.Load.Zipf, Sizes: s.Load.Sizes, Resize: s.Load.Resize, WritesApart: s.Load.WritesApart,
 	}
 	w := workload{mix, mix.Preload(share), mix.Ops(share), max(mix.Clients/share.N, 1), s.Duration, s.Duration}
 	if c := s.Load.Crowd; c.Size > 0 {
@@ -66,11 +67,12 @@ func (r *runner) sample() uint64 {
 	if r.Trace != nil {
 		return uint64(int64(len(r.Trace.Ops)+len(r.Trace.Preload))*callsPerWrite*bytesPerCall/r.HistoryBytes) + 1
 	}
-	weights := mix.Weights(busiest)
-	blocks := make([]history.Block, len(weights))
-	for i := range blocks {
+	byBlock := mix.Weights(busiest, callsPerWrite)
+	var blocks []history.Block
+	var weights []float64
+	for _, i := range slices.Sorted(maps.Keys(byBlock)) { // so that every machine rounds alike
 		id := r.bed.Block(load.Name(i))
-		blocks[i] = history.BlockOf(id[:])
+		blocks, weights = append(blocks, history.BlockOf(id[:])), append(weights, byBlock[i])
 	}
 	timed, preloaded := (mix.Reads+callsPerWrite*mix.Writes)*r.work.longest.Seconds(), callsPerWrite*float64(mix.Blocks)
 	for oneIn := uint64(1); ; oneIn += 1 + oneIn/16 {

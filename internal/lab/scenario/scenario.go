@@ -92,10 +92,14 @@ type Load struct {
 	// Resize keeps one draw from deciding a run, in which the busiest block can take a sixth of the calls (calculated). The gain
 	// was not measured, and no reason for the default is recorded; with one size it changes nothing. Set it when latency is judged
 	// over several sizes. See journal/yardstick.md.
-	Resize   bool   // each write draws its size anew; otherwise a block keeps its size
-	Clients  Amount // each has its own floors
-	Networks Amount // sets of connections and caches, which the clients share
-	Readers  Readers
+	Resize bool // each write draws its size anew; otherwise a block keeps its size
+	// WritesApart skews the writes towards the blocks that are read least, as in an archive, where what is popular seldom changes.
+	// It measures, and gains nothing itself. It is off because reads that cross writes are the harder case. Set it for a load
+	// like that of real use, as everyday does. See journal/yardstick.md.
+	WritesApart bool   `toml:"writes_apart"`
+	Clients     Amount // each has its own floors
+	Networks    Amount // sets of connections and caches, which the clients share
+	Readers     Readers
 	// Crowd tests the caches for a hot block. It measures, and gains nothing itself. It is off because it takes the place of the
 	// ordinary load. Set it after a change to the caches or the shaper. See journal/hot-blocks.md.
 	Crowd   Crowd
