@@ -575,6 +575,38 @@ Other testers of the same commit broke further promises, each in a case that thi
 
 **Not checked:** NAT, lines with delay, lying stewards and caches, and whatever takes a changed client.
 
+## The check that is kept
+
+The earlier checks of all rows used code that was thrown away, so none could be repeated. `TestEveryPromise` is [one command](../docs/promises.md#one-command-for-every-promise) that ends with a table of the rows.
+We built it on the storms and their rules, and not on the lab's checker, because only they drive the command, the gateway and folders. It adds cuts and partitions, stewards that are wiped or rolled back, rival `add`s, an upgrade from 7df0df12 under load, and a whole turnover of peers.
+Its new rules are for exit code 9, unanchored or forked reads, `where` on a folder, stamps, and the level.
+
+These runs had four cores of a machine whose load was 100 to 200, so they show safety and nothing about speed.
+
+| programs | seed | networks | calls | other requests | looks | faults | falsified replies | result |
+|---|---|---|---|---|---|---|---|---|
+| 3b115ffe | 380101 | all but `turnover` | 13,122 | 3,458 | 277 | 85 | 5,367 | no rule broke |
+| 4bd6c41d | 380103 | `turnover` | 9,986 | 2,543 | 114 | 45 | 1,894 | no rule broke |
+| 4bd6c41d, from a fresh clone and an empty home | 380104 | all five | 26,025 | 6,750 | 528 | 191 | 5,951 | no rule broke, but **one wait ran out** |
+
+The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 94, and for many of those it covers only a part of the row.
+
+**The wait that ran out** made the table call P58 broken. Three of seven `leave` commands had not returned after three minutes. Their peers ended by themselves within 25 s more, and everything was read back.
+The leavers were still getting ready for new terms 85 s after they began, on starved cores and with a newcomer restarting every few seconds. A leaver then waits for every member, for up to four graces, which is 120 s with the quick timers, and two members were liars.
+Those times add up to what we saw, but the logs do not say what a leaver waits for, so that cause is inferred. P58 promises no time, so three minutes may be the wrong limit for this step. We have not changed it.
+
+**Planted bugs.** Each was built with `go build -overlay`, and run on `disks`.
+
+| bug | what the check said |
+|---|---|
+| A segment is never synced. | It failed. After the power cut the list of folders kept a gap, and five conflicts had no rival. The run ended there, so the loss itself was never read back. |
+| One confirmation makes a read fresh. | It failed, but only because 30 reads were fresh and not anchored. **No read was stale.** We had guessed that restarted members would confirm old revisions, but they confirm nothing. So there is now a fault that cuts members off while they keep their leases. That alone showed no stale read either, and every reader had floors, so there are now readers with none. |
+
+The first showed a message with a false cause: an `add` whose base is lost and written off while it runs blames another writer, though it also names the gap.
+
+**Not checked:** P7 to P9, P21, P25, P33 to P36, P39, P40, P43 to P45, P47 to P49, P55 to P57, P59, P60, P63 to P65, P68, P69, P72 to P74, P81, P82, P84 to P88, P90, P92 and P93.
+Nor are the parts of other rows that take a changed writer or steward: backdated proofs, proofs that are held back, and stewards that lie. Rival `add`s are judged only for real conflicts with no effect, since no command shows which revision an `add` began from.
+
 ## Our wrong guesses
 
 - We expected exit code 6 from a put that has sent nothing, 7 for an edited genesis, and a read of a deleted block to succeed with no lease. The programs were right each time.

@@ -180,6 +180,14 @@ func (s *storm) settleAll(timing string) {
 func (s *storm) startFullLoad(timing string, earlier ...*call) {
 	s.startLoad(timing, earlier...)
 	s.load.repeat(2*time.Second, s.load.rivals("maps/disputed"))
+	// The floors of the other clients turn most stale answers into refusals. These readers have none.
+	for _, block := range busy {
+		s.load.repeat(700*time.Millisecond, func(int) {
+			home, flags := s.newHome()
+			defer os.RemoveAll(home)
+			s.load.call(&shell{s.network, home, flags}, &call{Client: home, Op: get, Block: block}, 0)
+		})
+	}
 }
 
 // The network is that of a new user, who runs `up` with no flag and an empty home. Two of its peers lie.
