@@ -88,6 +88,7 @@ func (s *storm) partition() {
 func (s *storm) swapTheReachable() {
 	honest := without(s.withRole("peer"), s.bad...)
 	s.random.Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
+	s.check(resumes, func() { s.load.works("before two are cut off") }) // or they would miss nothing
 	s.tell("stale members with leases alone", honest[:2]...)
 	reachTheStale := s.firewall("input", dropTo("", honest[:2]...)...)
 	time.Sleep(4 * time.Second)
