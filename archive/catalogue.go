@@ -46,6 +46,9 @@ const (
 // IsReserved reports whether a block is one of the archive's own: a chunk, or a part of the list of folders.
 func IsReserved(name string) bool { return strings.HasPrefix(name, reservedPrefix) }
 
+// AfterReserved comes after every reserved name, and before every other name that does. No name has its last byte.
+const AfterReserved = reservedPrefix + "\xff"
+
 // IsPartOfList reports whether a block is a part of the list of folders.
 func IsPartOfList(name string) bool {
 	return name == catalogueName || strings.HasPrefix(name, catalogueName+"/")

@@ -49,7 +49,7 @@ type grammar struct {
 	ResetFloors resetFloorsCommand `cmd:"" group:"Blocks" ignores:"collection" help:"Forget which revisions this home has seen, after its floors were lost or damaged."`
 
 	Add     addCommand         `cmd:"" group:"Files and folders" help:"Store a folder or a file of any size."`
-	Ls      lsCommand          `cmd:"" group:"Files and folders" help:"List what was added, or what is in one folder."`
+	Ls      lsCommand          `cmd:"" group:"Files and folders" help:"List what was added, what is in one folder, or all blocks."`
 	Restore restoreCommand     `cmd:"" group:"Files and folders" help:"Bring a folder back."`
 	Receipt receiptCommand     `cmd:"" group:"Files and folders" help:"Export a folder's receipt, for verify."`
 	Room    readingRoomCommand `cmd:"" group:"Files and folders" name:"reading-room" help:"Write one HTML file that checks any gateway, or a receipt, in a browser."`

@@ -15,13 +15,23 @@ import (
 )
 
 type lsCommand struct {
-	Name string `arg:"" optional:"" help:"A folder whose files to list."`
+	Name   string `arg:"" optional:"" help:"A folder whose files to list."`
+	Blocks bool   `help:"List every block by name, with its revision and size. A folder counts as one block, its manifest."`
+	Prefix string `placeholder:"P" help:"With --blocks, only names that begin with this."`
 	versionFlag
 	caveatFlag
 }
 
 // A list in JSON has its caveats in each of its items. So one that has no item, and may lack some, is refused.
 func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
+	switch {
+	case cmd.Blocks && (cmd.Name != "" || !cmd.Revision.IsZero()):
+		return badInput("--blocks takes no name and no --revision; choose blocks with --prefix")
+	case cmd.Blocks:
+		return g.connect(func(c *client.Client) error { return cmd.listBlocks(ctx, g, c) })
+	case cmd.Prefix != "":
+		return badInput("--prefix needs --blocks")
+	}
 	if cmd.Name != "" {
 		return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
 			if g.JSON {

@@ -137,6 +137,8 @@ func (m *Member) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(m.fetchPendingPiece(r))
 	case *wire.Log:
 		return reply(m.log(r))
+	case *wire.ListNames:
+		return reply(m.listNames(r))
 	case *wire.MayWrite:
 		return reply(m.permit(r))
 	case *wire.Reserve:

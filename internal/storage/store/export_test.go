@@ -27,3 +27,6 @@ func (s *Store) PruneWithoutOrder(block proof.BlockID, reached proof.Revision) e
 		return nil
 	})
 }
+
+// LimitNameMemory replaces maxNameMemory.
+func (s *Store) LimitNameMemory(bytes int) { s.names.maxBytes = bytes }

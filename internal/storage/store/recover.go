@@ -99,6 +99,7 @@ func (s *Store) forgetFailedRead() {
 
 func (s *Store) emptyCaches() {
 	s.heads, s.tops = recent.New[proof.BlockID, *head](cachedHeads), newTops()
+	s.names.dropAll()
 	s.shared = recent.New[sharedID, *sharedValue](cachedShared)
 }
 

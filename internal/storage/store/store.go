@@ -148,6 +148,7 @@ type Store struct {
 	onLoss              atomic.Pointer[func(proof.Ref)]
 	damaged             *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
 	kept                atomic.Pointer[func() []proof.Prefix]      // see KeepProposals
+	names               nameLists
 
 	// Locks are taken in this order. What mu guards is changed only with writing
 	// held too, so either is enough for reading it, and readers never wait for
