@@ -9,7 +9,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | about | entries |
 |---|---|
 | proofs | [their format](proof-format.md), [signatures](signatures.md), [believing signers who have left](anchoring.md), [outlasting the stewards](bridges.md), [the size of a cohort](cohort-size.md) |
-| reads and writes | [floors](floors.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [the gateway](gateway.md), [the reading room](reading-room.md) |
+| reads and writes | [floors](floors.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [listing blocks](catalogue.md), [the gateway](gateway.md), [the reading room](reading-room.md) |
 | reads and writes | [floors](floors.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [patterns to exclude](exclude.md), [what a write may replace](replacing.md), [the gateway](gateway.md), [the reading room](reading-room.md) |
 | reads and writes | [floors](floors.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [what it forgets](forgetting.md) |
