@@ -50,7 +50,7 @@ These are from `up` on loopback. All nodes and the client shared four cores, of 
 | a page of 1,000, median of the first and second pass | 19 and 19 ms | 104 and 55 ms |
 | all names, in pages of 10,000 | 0.26 s | 0.22 s |
 | all names by `Salvage`, which had 300 more to find | 5.6 s | not run |
-| a listing of one name, straight after its write, 300 times | 3.6 ms, none missed | RAW48 |
+| a listing of one name, straight after its write, 300 times | 3.6 ms, none missed | 19 ms, none missed |
 
 - **Writes.** In three alternating runs of 5,000, the old program saved 449, 381 and 635 a second. The new one, with the collection's names in memory, saved 418, 578 and 656. The noise is larger than any cost.
   A member does one lookup in a map for each proof, and one insertion in a tree if the collection has been listed.
