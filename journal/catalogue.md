@@ -55,7 +55,8 @@ These are from `up` on loopback. All nodes and the client shared four cores, of 
 - **Writes.** In three alternating runs of 5,000, the old program saved 449, 381 and 635 a second. The new one, with the collection's names in memory, saved 418, 578 and 656. The noise is larger than any cost.
   A member does one lookup in a map for each proof, and one insertion in a tree if the collection has been listed.
 - **Faults.** With two peers paused, `ls --blocks` gave all 20,300 names in 0.5 s, confirmed. With all seven of one cohort killed it gave 19,007 in 6.3 s, and exit code 9: first unconfirmed, then with a gap. Once one of the seven was back it gave all 20,300, still with code 9.
-- MILLION
+- **A million names in one store** (`BenchmarkNames` in package store, on one shared core, with the log in the page cache) took 20 s to index. A page of 100 for one seat in 16 then took 0.9 ms.
+- **Old blocks.** On a network that `7df0df12` had founded and written to, a new reader listed the blocks and the folder straight after the upgrade.
 
 No slow or distant network was tried, and no network with a million names.
 
