@@ -64,7 +64,7 @@ No slow or distant network was tried, and no network with a million names.
 
 A saved write is with t members, so any t members of the open term include an honest one that has it. Leaving a name out, or showing an old revision, therefore gains a liar nothing.
 
-Invention is the harder half. To send each entry's proof would cost about 2 KB and six signature checks where the claim takes under 100 bytes, which is most of why `Salvage` is twenty times as slow.
+Invention is the harder half. To send each entry's proof would cost about 2 KB and six signature checks where the claim takes under 100 bytes, which is probably why `Salvage` is twenty times as slow.
 So an entry that more than f members give alike is taken on their word, and any other is settled by an ordinary read. **That is weaker than a read:** f+1 liars can put a false entry in a listing, where it takes t and the writer to forge a proof.
 Nothing that destroys data may rest on a listing alone. `gc` does not: it decides what to keep from signed parents, and lists only to find garbage.
 
@@ -75,7 +75,7 @@ A page must be full unless it is the last, so nobody can slow a listing by sendi
 
 Each step lands alone.
 
-1. **Keep the names on disk.** Today a member reads one record of the log for each block after every start, which on a spinning disk is about three hours for a million. Its 128 MiB can be filled by any stranger's listings, two large collections can push each other out, and one that was too large stays refused until a restart.
+1. **Keep the names on disk.** Today a member reads one record of the log for each block after every start, which on a spinning disk is about three hours for a million (calculated at 10 ms a read). Its 128 MiB can be filled by any stranger's listings, two large collections can push each other out, and one that was too large stays refused until a restart.
    Add a keyspace of collection and name to the index, and put the name and the tombstone's flag in the head, so that `setHead` can add and delete the key. Fill it for old stores in upkeep, with the cursor in the state, and answer `Indexing` until then. `Store.Names` and the messages stay as they are. Measure the write rate again, since this adds a key for each new block.
 2. **Pass over what is not wanted.** Tombstones are sent, since one member's must outweigh another's old revision, so a prefix with a million deleted names is slow to list. Let members leave out those that have a certificate, and let the tally read any name that not all vouching members list.
    Add a delimiter to a successor of `ListNames`. Until then a caller skips a common prefix by giving it, with the byte 0xff, as `After`, at one sweep for each.
