@@ -141,12 +141,13 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base)
 		}
 		newest, unread := a.get(ctx, a.blocks, name, client.GetOptions{})
 		if unread != nil {
-			return errRival(name, on.parent, err)
+			return errNotNewest(name, on.parent, err)
 		}
 		newest = a.confirm(ctx, name, newest, client.GetOptions{})
 		change := &newest.Proof.Proposal
 		switch {
 		case !newest.Revision.After(on.parent):
+			return errNotNewest(name, on.parent, err)
 		case confirmed(newest) && newest.Kept && m.adopt(newest.Data):
 			saved = newest
 			return nil
@@ -169,6 +170,14 @@ func errRival(name string, parent proof.Revision, conflict error) error {
 		return fmt.Errorf("another writer, or an earlier add that was cut short, has taken the name %q meanwhile, and its revision stays: %w", name, conflict)
 	}
 	return fmt.Errorf("another writer, or an earlier add that was cut short, has changed %q since revision %v, and its revision stays: %w", name, parent, conflict)
+}
+
+// errNotNewest is for a conflict in which no later revision has been seen. The parent may then have been lost.
+func errNotNewest(name string, parent proof.Revision, conflict error) error {
+	if parent.IsZero() {
+		return errRival(name, parent, conflict)
+	}
+	return fmt.Errorf("revision %v is no longer the newest of %q: the name has been written or deleted since, or that revision was lost: %w", parent, name, conflict)
 }
 
 // adopt reports whether a manifest differs from m in nothing but its date, which m then takes.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
@@ -66,6 +67,21 @@ func TestARivalDuringAnAddIsAConflictAndStays(t *testing.T) {
 			add(t, a, treeOf(t, "ours"), "tree")
 			expectNewestHas(t, m, "ours")
 		}
+	}
+}
+
+func TestNoRivalIsBlamedForARevisionThatIsLostDuringAnAdd(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, treeOf(t, "oldest"), "tree")
+	add(t, a, treeOf(t, "old"), "tree")
+	lose := func(Entry) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.revisions["tree"] = m.revisions["tree"][len(m.revisions["tree"])-1:]
+	}
+	_, err := a.Add(t.Context(), treeOf(t, "new"), "tree", AddOptions{Added: lose})
+	if !errors.Is(err, client.ErrConflict) || strings.Contains(err.Error(), "another writer") {
+		t.Error(err)
 	}
 }
 
