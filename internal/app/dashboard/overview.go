@@ -127,7 +127,7 @@ func (d *dashboard) judge(seen snapshot) survey.Verdict {
 }
 
 var headlines = map[client.State]verdict{
-	client.OK:       {good, "The network is ok", "Every cohort that was asked has every copy, and can save writes."},
+	client.OK:       {good, "The network is ok", "Every cohort that was asked says that it has every copy, and can save writes."},
 	client.Degraded: {Severity: mending, Headline: "The network is degraded"},
 	client.Damaged:  {Severity: bad, Headline: "The network is damaged"},
 }
