@@ -589,9 +589,9 @@ These runs had four cores of a machine whose load was 100 to 200, so they show s
 | 4bd6c41d | 380103 | `turnover` | 9,986 | 2,543 | 114 | 45 | 1,894 | no rule broke |
 | 4bd6c41d, from a fresh clone and an empty home | 380104 | all five | 26,025 | 6,750 | 528 | 191 | 5,951 | no rule broke, but **one wait ran out** |
 | 4bd6c41d | 380105 | `up` | 4,008 | 839 | 42 | 14 | 5,749 | no rule broke |
-| 4bd6c41d | 380102 | `disks` | 1,309 | 388 | 18 | 13 | 0 | no rule broke |
+| 4bd6c41d | 380102 | `disks`, twice | 2,281 | 600 | 33 | 27 | 0 | no rule broke |
 
-The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 94, and for many of those it covers only a part of the row.
+Only the last run had all of the changes that the second planted bug led to. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 94, and for many of those it covers only a part of the row.
 
 **The wait that ran out** made the table call P58 broken. Three of seven `leave` commands had not returned after three minutes. Their peers ended by themselves within 25 s more, and everything was read back.
 The leavers were still getting ready for new terms 85 s after they began, on starved cores and with a newcomer restarting every few seconds. A leaver then waits for every member, for up to four graces, which is 120 s with the quick timers, and two members were liars.
@@ -602,7 +602,7 @@ Those times add up to what we saw, but the logs do not say what a leaver waits f
 | bug | what the check said |
 |---|---|
 | A segment is never synced. | It failed. After the power cut the list of folders kept a gap, and five conflicts had no rival. The run ended there, so the loss itself was never read back. |
-| One confirmation makes a read fresh. | It failed, but only because 30 reads were fresh and not anchored. **No read was stale.** We had guessed that restarted members would confirm old revisions, but they confirm nothing. So there is now a fault that cuts members off while they keep their leases. We also added readers with no floors. In three more runs the bug was caught in the same way, and **still by no stale read**, so this check has not been shown to catch one on real programs. |
+| One confirmation makes a read fresh. | All five runs failed, but the first four only because reads were fresh and not anchored. **It took four changes to get a stale read,** which three rules then caught. We had guessed that restarted members would confirm old revisions, but they confirm nothing. So members are now cut off while they keep their leases, just after writes have worked, and the others cannot bring them up to date. There are also readers with no floors. |
 
 The first showed a message with a false cause: an `add` whose base is lost and written off while it runs blames another writer, though it also names the gap.
 

@@ -95,7 +95,7 @@ func (s *storm) swapTheReachable() {
 	var rules []string
 	for _, peer := range without(s.withRole("peer"), honest[:2]...) {
 		if slices.Contains(honest, peer) || len(s.liars) == 0 {
-			rules = append(rules, dropTo("", peer)...)
+			rules = append(append(rules, dropTo("", peer)...), fmt.Sprintf("meta mark %d drop", s.mark(peer))) // or it would bring them up to date
 		}
 	}
 	defer s.firewall("input", rules...)()
