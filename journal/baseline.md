@@ -3,7 +3,7 @@
 **What ships.** Nothing on this page does. It records the system before any work on speed, which other entries compare themselves with.
 
 The baseline is commit `21e557635885f4b94d3869642686951f9fb55382`. All figures are measured on a 32-core
-AMD EPYC virtual machine. [docs/performance.md](../docs/performance.md) has the commands, and the same figures afterwards.
+AMD EPYC virtual machine. [Another entry](earlier-figures.md#on-loopback) has the commands, and the same figures afterwards.
 
 ## Cost
 

@@ -30,7 +30,7 @@ The earlier trial lost three real losses. Two are now reported as losses: the wr
 
 ## Cost
 
-A small write takes about 11% more processor time. These are alternate runs of `lanternlab bench --ops put --sizes 4096 --duration 3s`, on four cores of a machine whose other cores were busy. Large writes were not measured.
+A small write takes about 11% more processor time. These are alternate runs of `lanternlab bench --ops put --sizes 4096 --duration 3s`, on four cores of a machine whose other cores were busy. Large writes were not measured. On 32 idle cores, and with all the other changes since `7df0df12`, [the cost is higher](../docs/performance.md#against-the-last-release).
 
 | | CPU ms for each write | writes a second |
 |---|---|---|

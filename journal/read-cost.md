@@ -82,7 +82,7 @@ No one part of the profile grew. We think that each message wakes a process whos
 
 ## Reads in a storm
 
-In [the loopback storm](../docs/performance.md#the-guards-on-cost), read p99 was 53 ms at `75ff442` and 215 ms at `4f5e1b2`, in one run each. A call cost the same in both, 3.7 CPU-ms with repair included, and both kept 26 of the 32 cores busy on average.
+In [the loopback storm](earlier-figures.md#the-guards-on-cost), read p99 was 53 ms at `75ff442` and 215 ms at `4f5e1b2`, in one run each. A call cost the same in both, 3.7 CPU-ms with repair included, and both kept 26 of the 32 cores busy on average.
 But repair ended in 93 s where it had taken 115, and the load's own timers were five times as late. So the machine as a whole ran out of processors for a time. The worst window began 20 to 30 s after the deaths, about when their seats were being taken over.
 A profile of the peers shows no one cause: checking proofs took 14%, taking over seats 8%, answering audits 4% and fetching bytes 3%, with some overlap.
 

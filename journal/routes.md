@@ -39,7 +39,7 @@ These are **measured** with the shipped tables and messages in one process, with
 | the same, pulled every 20 s | 0.86 MB and 0.3 s; the difference is the signatures on each edition |
 | a steward's work to write them | 3 to 5 s an hour |
 
-A real idle peer that had loaded that directory had 16.1 MiB of private memory, and one without it 9.9 (measured). [A full peer](../docs/performance.md#an-idle-peer) had 31 to 35 MiB before, so among 40,000 it would have 37 to 41 (calculated), where the aim is 40.
+A real idle peer that had loaded that directory had 16.1 MiB of private memory, and one without it 9.9 (measured). [A full peer](earlier-figures.md#an-idle-peer) had 31 to 35 MiB before, so among 40,000 it would have 37 to 41 (calculated), where the aim is 40.
 Addresses are kept as text; packing them would save a fifth of the directory. Peers that restart make new terms too, and if each does so daily, the hour's change nearly doubles (calculated).
 
 How fast news spreads is **simulated**, by a throw-away model of the peers' waits alone, with an edition every 1.8 s and 70 neighbours each:

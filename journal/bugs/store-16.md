@@ -14,4 +14,4 @@ Status: open. One fix was built, and undone because it shut out honest writers.
 
 **Test.** `TestOneWritersLargeProposalsCannotHoldUpAHandover` in `internal/protocol/cohort`, marked as expected to fail.
 
-**Meanwhile.** Only a registered writer with a changed program can do this, and nothing is lost while the cohort waits; give every invitation a `--quota`, which bounds the wait.
+**Meanwhile.** Only a registered writer with a changed program can do this, and nothing is lost while the cohort waits; the collection's quota bounds the wait.
