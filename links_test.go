@@ -71,4 +71,10 @@ func TestTheJournalListsEveryEntry(t *testing.T) {
 			t.Errorf("%s does not list %s", contents, entry)
 		}
 	}
+	_, bugLists, _ := strings.Cut(list, "\n## Bugs\n")
+	for _, bug := range bugs {
+		if n := strings.Count(bugLists, "](bugs/"+filepath.Base(bug)+")"); n != 1 {
+			t.Errorf("%s has %s in its lists of bugs %d times, and not once", contents, bug, n)
+		}
+	}
 }
