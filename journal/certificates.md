@@ -56,6 +56,6 @@ The job that makes certificates first looked only at new revisions, and at all o
 ## What is left
 
 - A certificate in a store proves nothing until it is checked. Whatever is to rely on one must use `isCertified`.
-- No certificate is no proof that a revision was not saved. To let a proposal expire takes more than this.
+- No certificate is no proof that a revision was not saved. To let a proposal expire [takes more than this](expiry.md).
 - `inherit` stays. Without it, more held-back proofs would end as `unbacked`, and a saved write whose proof had reached few would have fewer copies.
 - If a liar leaves a certificate out of a handover, and all the former members die within seconds, the loss is `unbacked`.
