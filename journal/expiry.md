@@ -56,10 +56,10 @@ Each search has any number of terms, with changed members. States are counted wi
 |---|---|---|---|---|---|
 | today's | 3 of 4 | 2 | yes | 63,469 | whole, and in CI |
 | | 3 of 4 | 3 | no | 243,152 | whole |
-| | 3 of 4 | 3 | yes | 7.8 million | **partial**, stopped after 15 minutes |
+| | 3 of 4 | 3 | yes | 7.8 million | **partial**, stopped after about 15 minutes |
 | the choice | 3 of 4 | 2 | yes | 111,196 | whole, and in CI |
 | | 3 of 4 | 3 | no | 875,088 | whole |
-| | 3 of 4 | 3 | yes | 12.0 million | **partial**, stopped after 15 minutes |
+| | 3 of 4 | 3 | yes | 12.0 million | **partial**, stopped after about 15 minutes |
 | | 5 of 7 | 1 | yes | 2,965 | whole |
 | | 5 of 7 | 2 | no | 338,300 | whole |
 | the choice, in an upgrade | 3 of 4 | 2 | yes | 172,977 | whole, and in CI |
