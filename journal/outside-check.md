@@ -222,7 +222,7 @@ It ran on the commits from 170c7b2 to 54ce954, on a crowded machine, with every 
 | P71 | Held once each: a repeated vote, a withdrawn one, a retired steward's, and votes from before a change of council counted for nothing. |
 | P72 | Held: two of eight racers got an invitation's two uses, and an expired one and a peer's were refused. Cancelling, and removed inviters, were not checked. |
 | P73 | Held: three moves, one from b1b6fac, had 2,444 saved writes in order after the old peers were stopped. Each had been killed once first. In two, the next run reported conflicts and exited with 4, and a third run finished. |
-| P74 | Held in one test, and with peers' clocks three hours wrong in the lab. [stewards-21](bugs/stewards-21.md) is still open, and was not tried. |
+| P74 | Held in one test, and with peers' clocks three hours wrong in the lab. [stewards-21](bugs/stewards-21.md) was then still open, and was not tried. |
 | P86 | Held: 109,278 random messages of every kind, from strangers, a peer and a steward, and 14,236 pieces of junk crashed nothing, and no node passed 97 MiB. Floods from many addresses were not checked. |
 | P87 | Held in one test of replayed reads, and junk brought no answer. Passes, and replayed answers, were not checked. |
 | P88 | **Broken** for the index, [outside-31](bugs/outside-31.md), and for two small files, [outside-34](bugs/outside-34.md). Held for segments, floors, findings, epochs, proofs, the genesis and a steward's folder of b1b6fac. Another network's store was not checked. |
@@ -567,7 +567,7 @@ Ten storms, three of them with the public timers, had 98,628 calls and 589 fault
 | rows | result |
 |---|---|
 | P10, P23, P28 | **Broken.** The home that had pruned a revision read it again from members that had missed the order. That was [reads-61](bugs/reads-61.md). |
-| P23 | **Broken** by `move`. That was [archive-221](bugs/archive-221.md), and [archive-214](bugs/archive-214.md) is left. |
+| P23 | **Broken** by `move`. That was [archive-221](bugs/archive-221.md), and [archive-214](bugs/archive-214.md) was left. |
 | P10, P37, P59, P69 | **Broken**, by the open bugs [archive-200](bugs/archive-200.md), [archive-179](bugs/archive-179.md), [store-3](bugs/store-3.md) and [stewards-23](bugs/stewards-23.md). |
 | P7, P8 | **Broken**, by the open bugs [outside-120](bugs/outside-120.md) and [faults-3](bugs/faults-3.md). The machine was very busy. Floods from 1,024 addresses failed 42 to 61% of the writes, and once 22% of the reads. |
 

@@ -1,6 +1,6 @@
 # repair-20: A writer with a seated friend could have a loss reported of what was never saved
 
-Status: fixed. What is left with more than f faults in one cohort, or where nobody could inherit, is [repair-60](repair-60.md).
+Status: fixed. What it left with more than f faults in one cohort, or where nobody could inherit, was [repair-60](repair-60.md).
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
