@@ -55,6 +55,7 @@ var bearsOn = map[string]string{
 	"revoked stays out":         "P24",
 	"condition held":            "P17",
 	"condition held when read":  "P17",
+	"an add has a rival":        "P18",
 	"conflict is real":          "P18",
 
 	"strict is confirmed":          "P27",
