@@ -85,7 +85,7 @@ Each step lands alone.
    A watcher that hears t members of each cohort misses no saved write. After a new term, a restart or an overrun of the ring, it lists that cohort again and compares. So it delivers each block's newest revision at least once, and no order between blocks.
 6. **HTTP and S3.** `Listing.Next` is the continuation token, and any caveat is a 503. A listing has no ETags or dates. Add the content root to `Named`, and let members send the first bytes of small blocks, to be agreed on like the rest.
    An S3 key of up to 1,024 bytes does not fit in a name. Keep its first 400 bytes for the order, add a hash if it is longer, and sort those few after reading them.
-7. **Tests that are missing.** The simulator's clients and the lab's liars do not know `ListNames`, and the checker does not judge listings. No test lists while a cohort splits or merges.
+7. **Tests that are missing.** The simulator's clients do not know `ListNames`, and the checker does not judge listings. Only `e2e/list_test.go` does, through faults, lies, splits and merges.
    A liar is also forgotten between pages, so it can cost a slow read on each.
 
 ### Large networks
@@ -102,3 +102,4 @@ Past that there are two remedies, and neither adds a write. Neither has been tri
 
 We began by taking it as given that a listing which asks every cohort is too slow to offer, and that a catalogue must therefore be written. `Salvage` seemed to bear that out, but its cost is in proofs and in having no order.
 We also expected the store's index to have the names. It has only ids, and that is why the first step reads the log.
+A step of indexing was at first bounded only by its 512 reads. At 10 ms a read, in virtual time, that took 5.12 s, while a client waits 3 s for a member and handovers share its two workers. A step now also ends after 250 ms.

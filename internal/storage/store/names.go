@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/google/btree"
 
@@ -30,6 +31,8 @@ const (
 	nameOverhead = 48
 	// One step of indexing passes over at most headsPerStep blocks, and reads the names of at most namesPerStep.
 	headsPerStep, namesPerStep = 8 * pageKeys, 512
+	// longestStep ends one sooner on a slow disk. Its caller gives up after a few seconds, and repair and handovers wait behind it.
+	longestStep = 250 * time.Millisecond
 )
 
 // A Named is a block with the newest revision of which the store has a proof.
@@ -122,7 +125,12 @@ func (s *Store) indexSome(collection proof.Key, l *nameList) error {
 	if err != nil {
 		return err
 	}
+	began := time.Now()
 	for _, block := range blocks {
+		if time.Since(began) > longestStep {
+			next = headSpace.key(block[:])
+			break
+		}
 		named, err := s.describe(block, "")
 		if err != nil {
 			return err

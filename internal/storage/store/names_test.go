@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
@@ -86,6 +88,29 @@ func TestBlocksWrittenWhileNamesAreIndexedAreListed(t *testing.T) {
 		}
 		return
 	}
+}
+
+// A client gives up on a member after three seconds, and the member's handovers wait for the same two workers as its listings.
+func TestNoStepOfIndexingTakesLongOnASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, template := inMemory(t, store.Options{}), newWorldOf(5, 7).commit("template", 1, 1)
+		want := addBlocks(r, template, proof.Key{1}, "", 1200)
+		r.reopen()
+		r.disk.FailReads(func(string, int64, int) error {
+			time.Sleep(10 * time.Millisecond)
+			return nil
+		})
+		for {
+			began := time.Now()
+			list, err := r.Names(proof.Key{1}, proof.Prefix{}, "", "", 0)
+			if took := time.Since(began); took > time.Second/2 {
+				t.Fatalf("a step took %v", took)
+			} else if !errors.Is(err, store.ErrIndexing) {
+				equal(t, "the number of names", len(must(list, err)), len(want))
+				return
+			}
+		}
+	})
 }
 
 func TestNamesTakeBoundedMemoryAndAreNeverCutShort(t *testing.T) {
