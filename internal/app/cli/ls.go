@@ -17,7 +17,7 @@ import (
 type lsCommand struct {
 	Name   string `arg:"" optional:"" help:"A folder whose files to list."`
 	Blocks bool   `help:"List every block by name, with its revision and size. A folder counts as one block, its manifest."`
-	Prefix string `placeholder:"P" help:"With --blocks, only names that begin with this."`
+	Prefix string `placeholder:"P" help:"With --blocks, only names that begin with this. Those under .lanternpost/ are left out unless it begins with that."`
 	versionFlag
 	caveatFlag
 }

@@ -23,6 +23,8 @@ func deny(c *call) wire.Message {
 		return missing()
 	case *wire.Proofs:
 		return &wire.Proofs{}
+	case *wire.Names:
+		return &wire.Names{Standing: truth.Standing}
 	case *wire.Promise:
 		return &wire.Promise{}
 	case *wire.Pending:
@@ -72,6 +74,13 @@ func stale(c *call) wire.Message {
 		query := *request
 		query.Revision = old.Proposal.Revision
 		return c.ask(&query)
+	case *wire.ListNames:
+		return c.editNames(func(b *wire.Named) {
+			if old := c.before(proof.NewBlockID(request.Collection, b.Name), b.Revision); old != nil {
+				p := &old.Proposal
+				b.Revision, b.Hash, b.Size, b.Deleted = p.Revision, p.Hash(), p.Size, p.Deleted
+			}
+		})
 	case *wire.Reserve:
 		if p, ok := c.truth().(*wire.Promise); ok && p.Newest != nil {
 			return &wire.Promise{Newest: c.before(request.Reservation.Block(), p.Newest.Proposal.Revision)}
@@ -97,7 +106,20 @@ func inflate(c *call) wire.Message {
 		lie.Revision, lie.Copy = invented(head.Revision), nil
 		return &lie
 	}
-	return nil
+	return c.editNames(func(b *wire.Named) { b.Revision, b.Deleted = invented(b.Revision), !b.Deleted })
+}
+
+// editNames changes each entry of the honest reply, if that is a list of names which has any.
+func (c *call) editNames(edit func(*wire.Named)) wire.Message {
+	truth, ok := c.truth().(*wire.Names)
+	if !ok || len(truth.Blocks) == 0 {
+		return nil
+	}
+	lie := &wire.Names{Standing: truth.Standing, Blocks: slices.Clone(truth.Blocks)}
+	for i := range lie.Blocks {
+		edit(&lie.Blocks[i])
+	}
+	return lie
 }
 
 func forge(c *call) wire.Message {
