@@ -74,8 +74,8 @@ func TestEveryPromiseIsListedWithTestsThatExist(t *testing.T) {
 		}
 	})
 	rows := promiseRow.FindAllStringSubmatch(prose(t, "docs/promise-list.md"), -1)
-	if len(rows) != 93 {
-		t.Errorf("%d promises are listed, and none of the 93 may be dropped", len(rows))
+	if len(rows) != 94 {
+		t.Errorf("%d promises are listed, and none of the 94 may be dropped", len(rows))
 	}
 	for i, row := range rows {
 		if row[1] != strconv.Itoa(i+1) {
