@@ -15,7 +15,7 @@ var (
 	bugName    = regexp.MustCompile(`[a-z]+-\d+`)
 	knownIssue = regexp.MustCompile(`(?m)^- \[?([a-z]+-\d+)\]?`)
 	testFunc   = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
-	promiseRow = regexp.MustCompile(`(?m)^\| P(\d+) \|.*\| (.+) \|$`)
+	promiseRow = regexp.MustCompile(`(?m)^\| P(\d+[a-z]?) \|.*\| (.+) \|$`)
 )
 
 func eachTestFile(t *testing.T, visit func(name, source string)) {
@@ -74,12 +74,15 @@ func TestEveryPromiseIsListedWithTestsThatExist(t *testing.T) {
 		}
 	})
 	rows := promiseRow.FindAllStringSubmatch(prose(t, "docs/promise-list.md"), -1)
-	if len(rows) != 94 {
-		t.Errorf("%d promises are listed, and none of the 94 may be dropped", len(rows))
+	if len(rows) != 95 {
+		t.Errorf("%d promises are listed, and none of the 95 may be dropped", len(rows))
 	}
-	for i, row := range rows {
-		if row[1] != strconv.Itoa(i+1) {
-			t.Errorf("row %d is P%s", i+1, row[1])
+	number := 0
+	for _, row := range rows {
+		if row[1] != strconv.Itoa(number)+"a" { // which follows the row whose number it shares
+			if number++; row[1] != strconv.Itoa(number) {
+				t.Errorf("row %d is P%s", number, row[1])
+			}
 		}
 		for name := range strings.SplitSeq(row[2], ", ") {
 			if !declared[strings.Trim(name, "`")] {
