@@ -222,7 +222,7 @@ It ran on the commits from 170c7b2 to 54ce954, on a crowded machine, with every 
 | P71 | Held once each: a repeated vote, a withdrawn one, a retired steward's, and votes from before a change of council counted for nothing. |
 | P72 | Held: two of eight racers got an invitation's two uses, and an expired one and a peer's were refused. Cancelling, and removed inviters, were not checked. |
 | P73 | Held: three moves, one from b1b6fac, had 2,444 saved writes in order after the old peers were stopped. Each had been killed once first. In two, the next run reported conflicts and exited with 4, and a third run finished. |
-| P74 | Held in one test, and with peers' clocks three hours wrong in the lab. [stewards-21](bugs/stewards-21.md) is still open, and was not tried. |
+| P74 | Held in one test, and with peers' clocks three hours wrong in the lab. [stewards-21](bugs/stewards-21.md) was then still open, and was not tried. |
 | P86 | Held: 109,278 random messages of every kind, from strangers, a peer and a steward, and 14,236 pieces of junk crashed nothing, and no node passed 97 MiB. Floods from many addresses were not checked. |
 | P87 | Held in one test of replayed reads, and junk brought no answer. Passes, and replayed answers, were not checked. |
 | P88 | **Broken** for the index, [outside-31](bugs/outside-31.md), and for two small files, [outside-34](bugs/outside-34.md). Held for segments, floors, findings, epochs, proofs, the genesis and a steward's folder of b1b6fac. Another network's store was not checked. |
@@ -567,13 +567,47 @@ Ten storms, three of them with the public timers, had 98,628 calls and 589 fault
 | rows | result |
 |---|---|
 | P10, P23, P28 | **Broken.** The home that had pruned a revision read it again from members that had missed the order. That was [reads-61](bugs/reads-61.md). |
-| P23 | **Broken** by `move`. That was [archive-221](bugs/archive-221.md), and [archive-214](bugs/archive-214.md) is left. |
+| P23 | **Broken** by `move`. That was [archive-221](bugs/archive-221.md), and [archive-214](bugs/archive-214.md) was left. |
 | P10, P37, P59, P69 | **Broken**, by the open bugs [archive-200](bugs/archive-200.md), [archive-179](bugs/archive-179.md), [store-3](bugs/store-3.md) and [stewards-23](bugs/stewards-23.md). |
 | P7, P8 | **Broken**, by the open bugs [outside-120](bugs/outside-120.md) and [faults-3](bugs/faults-3.md). The machine was very busy. Floods from 1,024 addresses failed 42 to 61% of the writes, and once 22% of the reads. |
 
 Other testers of the same commit broke further promises, each in a case that this check did not have. Their bugs are in the [index](README.md), and each says who found it.
 
 **Not checked:** NAT, lines with delay, lying stewards and caches, and whatever takes a changed client.
+
+## The check that is kept
+
+The earlier checks of all rows used code that was thrown away, so none could be repeated. `TestEveryPromise` is [one command](../docs/promises.md#one-command-for-every-promise) that ends with a table of the rows.
+We built it on the storms and their rules, and not on the lab's checker, because only they drive the command, the gateway and folders. It adds cuts and partitions, stewards that are wiped or rolled back, rival `add`s, an upgrade from 7df0df12 under load, and a whole turnover of peers.
+Its new rules are for exit code 9, unanchored or forked reads, `where` on a folder, stamps, and the level.
+
+These runs had four cores of a machine whose load was 100 to 200, so they show safety and nothing about speed.
+
+| programs | seed | networks | calls | other requests | looks | faults | falsified replies | result |
+|---|---|---|---|---|---|---|---|---|
+| 3b115ffe | 380101 | all but `turnover` | 13,122 | 3,458 | 277 | 85 | 5,367 | no rule broke |
+| 4bd6c41d | 380103 | `turnover` | 9,986 | 2,543 | 114 | 45 | 1,894 | no rule broke |
+| 4bd6c41d, from a fresh clone and an empty home | 380104 | all five | 26,025 | 6,750 | 528 | 191 | 5,951 | no rule broke, but **one wait ran out** |
+| 4bd6c41d | 380105 | `up` | 4,008 | 839 | 42 | 14 | 5,749 | no rule broke |
+| 4bd6c41d | 380102 | `disks`, twice | 2,281 | 600 | 33 | 27 | 0 | no rule broke |
+
+Only the last run had all of the changes that the second planted bug led to. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 94, and for many of those it covers only a part of the row.
+
+**The wait that ran out** made the table call P58 broken. Three of seven `leave` commands had not returned after three minutes. Their peers ended by themselves within 25 s more, and everything was read back.
+The leavers were still getting ready for new terms 85 s after they began, on starved cores and with a newcomer restarting every few seconds. A leaver then waits for every member, for up to four graces, which is 120 s with the quick timers, and two members were liars.
+Those times add up to what we saw, but the logs do not say what a leaver waits for, so that cause is inferred. P58 promises no time, so three minutes may be the wrong limit for this step. We have not changed it.
+
+**Planted bugs.** Each was built with `go build -overlay`, and run on `disks`.
+
+| bug | what the check said |
+|---|---|
+| A segment is never synced. | It failed. After the power cut the list of folders kept a gap, and five conflicts had no rival. The run ended there, so the loss itself was never read back. |
+| One confirmation makes a read fresh. | All five runs failed, but the first four only because reads were fresh and not anchored. **It took four changes to get a stale read,** which three rules then caught. We had guessed that restarted members would confirm old revisions, but they confirm nothing. So members are now cut off while they keep their leases, just after writes have worked, and the others cannot bring them up to date. There are also readers with no floors. |
+
+The first showed a message with a false cause: an `add` whose base is lost and written off while it runs blames another writer, though it also names the gap.
+
+**Not checked:** P7 to P9, P21, P25, P33 to P36, P39, P40, P43 to P45, P47 to P49, P55 to P57, P59, P60, P63 to P65, P68, P69, P72 to P74, P81, P82, P84 to P88, P90, P92 and P93.
+Nor are the parts of other rows that take a changed writer or steward: backdated proofs, proofs that are held back, and stewards that lie. Rival `add`s are judged only for real conflicts with no effect, since no command shows which revision an `add` began from.
 
 ## Our wrong guesses
 

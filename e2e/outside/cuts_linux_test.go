@@ -88,13 +88,14 @@ func (s *storm) partition() {
 func (s *storm) swapTheReachable() {
 	honest := without(s.withRole("peer"), s.bad...)
 	s.random.Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
+	s.check(resumes, func() { s.load.works("before two are cut off") }) // or they would miss nothing
 	s.tell("stale members with leases alone", honest[:2]...)
 	reachTheStale := s.firewall("input", dropTo("", honest[:2]...)...)
 	time.Sleep(4 * time.Second)
 	var rules []string
 	for _, peer := range without(s.withRole("peer"), honest[:2]...) {
 		if slices.Contains(honest, peer) || len(s.liars) == 0 {
-			rules = append(rules, dropTo("", peer)...)
+			rules = append(append(rules, dropTo("", peer)...), fmt.Sprintf("meta mark %d drop", s.mark(peer))) // or it would bring them up to date
 		}
 	}
 	defer s.firewall("input", rules...)()
