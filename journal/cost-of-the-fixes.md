@@ -174,3 +174,27 @@ Calls cost what they did. `add` takes about a fifth longer, since it [reads each
 
 The fixes after `a83e3f59` were not measured. None changes a message or the format of an existing file. [stewards-120](bugs/stewards-120.md) to [122](bugs/stewards-122.md) change what the ledger decides, still under version 4 of its rules, so stewards of earlier commits of that version must be upgraded together.
 A steward's folder has one more file, and one that cannot save the marks [grants no lease](bugs/stewards-130.md). `move` has [a second seal](bugs/archive-221.md) for its copies, and needs `--accept-gap` [in a new network that has lost terms](bugs/archive-233.md).
+
+## Levels, certificates and the limit on reads
+
+We measured `4bd6c41d` against `7df0df12`, alternately, on an idle machine with 32 cores, with seeds 81401 to 81403. Each run was `lanternlab run town --cores 32`, and then `lanternlab bench --ops put,get --duration 2s --put-mib 256`.
+The host kept the processors waiting for 112 s in the first run of `4bd6c41d`, and for under 10 in the others. No run was void, no read missed, and there was no violation.
+
+| ms, unless it says otherwise | `7df0df12` | `4bd6c41d` |
+|---|---|---|
+| read p99, up to 64 KB | 217, 236, 233 | 221, 207, 223 |
+| read p99, larger | 606, 647, 762 | 647, 672, 664 |
+| read p99, damaged blocks | 504, 377, 819 | 631, 721, 729 |
+| read p99.9 | 893; 901; 1,032 | 885, 983, 901 |
+| unconfirmed reads, % | 0.7, 1.5, 4.0 | 0.5, 0.8, 1.4 |
+| median write | 688, 680, 680 | 680, 696, 680 |
+| writes missed | 0, 0, 5 | 0, 1, 4 |
+| repair ended after, s | 57, 64, 70 | 56, **109**, 71 |
+| the delay line's own lateness, p99 | 3.5, 3.8, 3.4 | 4.3, 3.3, 3.3 |
+| get 4 KB, CPU-ms a call | 0.79, 0.82, 0.77 | 0.84, 0.75, 0.76 |
+| get 512 KB, CPU-ms a call | 3.83, 3.78, 3.52 | 3.67, 3.54, 3.67 |
+| put 4 KB, CPU-ms a call | 6.79, 6.60, 6.35 | **8.58, 8.45, 8.31** |
+| put 512 KB, CPU-ms a call | 52, 54, 54 | 63, 54, 53 |
+
+**A small write takes 28% more processor time.** [Certificates](certificates.md#cost) are the likely cause, though on four cores they cost 11%; we did not profile it.
+Three runs show no change in reads. Those of damaged blocks were slower in two pairs, but within the range before. We did not trace the repair that took 109 s.

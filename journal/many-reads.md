@@ -1,7 +1,7 @@
 # Many reads at once
 
 **What ships.** A client's [concurrency limit](../internal/flow/limit.go) counts a read as the pieces that recent reads have brought. A read that runs out of time closes the limit, and a queued one with too little time left goes last.
-The [window of datagrams](../internal/transport/datagram/window.go) may exceed what the socket holds by what is crossing the wire. When a final read fails, the lab looks on the disks.
+The [window of datagrams](../internal/transport/datagram/window.go) may exceed what the socket holds by what is crossing the wire. While requests wait for that window, reads guess at no pieces. When a final read fails, the lab looks on the disks.
 
 ## The problem
 
@@ -22,7 +22,7 @@ So the lab now asks each honest, running peer's store, past the network, for the
 | the window too | 0 | | 52 |
 | the window too | **2** | 5 | 35 |
 
-**Nothing was lost in those runs.** Repair had not ended in them, which is why some had fewer than seven copies. The disks of the three earlier runs are gone, so for those it is an inference. We found two causes, and [some of the fault is left](#what-we-did-not-do-and-what-is-left).
+**Nothing was lost in those runs.** Repair had not ended in them, which is why some had fewer than seven copies. The disks of the three earlier runs are gone, so for those it is an inference. We found three causes.
 
 ## The limit let every read run
 
@@ -55,12 +55,33 @@ At 26 reads a second, 256 reads at once take 10 s each, in whatever order they r
 Fragments that are crossing the wire need no room in the socket, so the bound now adds those. On a short path that is next to nothing.
 With 40 peers on `world`'s lines, 768 reads then took 15 s in place of 28, and none failed in place of 112 (one run each, both with the mended limit).
 
+## Half of the window was held by guesses that brought nothing
+
+With both fixes, one run of three still lost two reads, at 35 reads a second. Samples of the client showed its window full at about 6,000 fragments, and up to 2,000 requests waiting for it.
+A read that knows nothing of its block guesses at all sixteen pieces. Each guess counts as a whole piece until it is answered, and in `world` half of them are past the block's end.
+So a read of 4 KB took as much of the window as one of 1 MiB. Our first guesses, that slow members were filling the window or that the lab could not pass the packets, were wrong.
+
+We read the same 820 revisions through a new client for each design, in this order, in one run of `world` that was cut short during its repair (measured on 32 idle cores; one pass each, and no read failed):
+
+| design | reads a second |
+|---|---|
+| as it was | 40 |
+| **no guesses at pieces while requests wait for the window** | **79** |
+| the window may exceed the socket by three times what is crossing | 54 |
+| an empty answer counts as having crossed the wire | 73 |
+| the second and third together | 85 |
+| empty answers count in the size that is expected of a reply | 69 |
+| no guesses at pieces, ever | 73 |
+
+We chose the one that only takes requests away. Those that widen the window would overrun a narrow line when the guesses began to hit, and to make no guesses costs a lone read a round trip.
+With it, two whole runs of `world` on new seeds had no violation, and 96 and 91 final reads a second. A third had none either, but was void, and so shows little.
+
 ## What we did not do, and what is left
 
-- **`world` can still fail in this way.** In one run of three with both fixes, two final reads ended with "nobody serves its bytes". That run read 35 a second, so a read spent about 7 of its 10 s in the queue (calculated), and those made after the first 30 s have one try.
-  We did not find out what holds that rate down, nor why those two were slow. Members were still repairing.
+- The fault showed in one run of three, so two clean runs do not prove it gone. The margin does more: a final read now takes under 3 of its 10 s on average, where it took 7 (calculated).
+- A read whose time runs out while its pieces are on their way still says that "nobody serves its bytes". We take that to be what the two failed reads met, but did not catch one in the act.
 - A longer timeout or fewer readers in the lab would have hidden both faults.
 - To refuse a read that has too little time left is simpler than to put it last, but after a stall it would refuse reads that can succeed.
 - Reads that want more bytes than the lines carry before their deadline cannot all succeed at the first try. Those with no deadline wait their turn.
 - A client that has read only small blocks lets 256 large reads begin together, once. On real packets 113 of those then had to be made again. To prevent that, a read would have to take its turn once its size is known.
-- A new client runs 16 reads at first, and not 256, so a first burst of small reads takes a few more round trips. We did not measure that.
+- A new client runs 16 reads at first, and not 256. If a small read takes 100 ms, a first burst of 32 ends after 200 ms, of 64 or 128 after 300, and of 256 after 400, where all used to end after 100 (simulated, the limit alone). That is paid once by each client.

@@ -35,6 +35,22 @@ So the script runs one at a time, and a run is void if its probes were over 20 m
 Seven runs of `world` alone on 32 cores had 4.4 to 6.2 ms at p99 and 8 to 27 at p99.9, so the bounds leave over three times as much. We chose them by judgement, and did not measure how much a lateness just inside them adds to a read.
 CI plays the scenarios on a busy machine. To excuse a void run there by its message would have been fragile, and to let the lab guess from `--cores` would have let small runs give false figures. So CI says `--untimed`.
 
+## An ordinary day
+
+In the three networks the block that is read most is also written most, and a tenth of the peers die. [`everyday`](../docs/scenarios/everyday.toml) has the mix that we expect in use. Sixty peers cannot lose less than one, so it overstates deaths threefold, and rotation far more.
+With 15 peers on a starved machine, its leaver had not handed over within three minutes, which fails the run.
+
+## What the lab's own process costs
+
+In `town` on 32 cores it takes about 60 ms of processor for each call, and on four cores, with 15 peers, about 24. On 32, two fifths go on Go's scheduler, which wakes and parks threads, and a third on passing packets (profiled with the ticks below).
+
+| tried; one short run each | ms a call | |
+|---|---|---|
+| Packets are handed over in ticks of 0.5 ms (`286ed0f8`) | about 57 | Taken out. In `world` the line's median lateness was 1.6 ms, against 1.0 without. |
+| The process keeps to eight threads once the load starts | 51, against 68 just before | Not in yet. The host was contended, and `world` takes 7.6 cores, so eight might void it. The line's p99 was 2.7 ms against 18, so try it again first. |
+
+What is left to try is to poll all the devices from a few threads, and to let the kernel pass whole bursts through them.
+
 ## What failed, and our wrong guesses
 
 - We expected the old product to be slow in `home` and `world`, but to pass. We first allowed repair five minutes, and it had not ended when we stopped those runs, two and four minutes after the storm. The runs now stop in about four minutes whatever repair does.
