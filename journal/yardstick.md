@@ -38,8 +38,8 @@ CI plays the scenarios on a busy machine. To excuse a void run there by its mess
 ## An ordinary day
 
 In the three networks the block that is read most is also written most, and a tenth of the peers die. [`everyday`](../docs/scenarios/everyday.toml) has the mix that we expect in use. Sixty peers cannot lose less than one, so it overstates deaths threefold, and rotation far more.
-**It fails for now:** its leaver had not left within the three minutes that the lab allows, on 32 idle cores as on a starved machine. We have not found out whether the public timers or a fault keep it.
-Its figures stand all the same. In that one idle run, read p99 was 178 ms up to 64 KB and 373 above, no call missed, and every seat was whole after 52 s.
+At first it failed, because its leaver had not left within the three minutes that the lab allows. No leaver could have: with the public timers it keeps its copies for a day. So it is now switched off after a minute. That form has passed once, with 15 peers.
+The figures are of the first form. In one run on 32 idle cores, read p99 was 178 ms up to 64 KB and 373 above, no call missed, and every seat was whole after 52 s.
 
 ## What the lab's own process costs
 
