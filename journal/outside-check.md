@@ -594,8 +594,20 @@ These runs had four cores of a machine whose load was 100 to 200, so they show s
 Only the last run had all of the changes that the second planted bug led to. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 94, and for many of those it covers only a part of the row.
 
 **The wait that ran out** made the table call P58 broken. Three of seven `leave` commands had not returned after three minutes. Their peers ended by themselves within 25 s more, and everything was read back.
-The leavers were still getting ready for new terms 85 s after they began, on starved cores and with a newcomer restarting every few seconds. A leaver then waits for every member, for up to four graces, which is 120 s with the quick timers, and two members were liars.
-Those times add up to what we saw, but the logs do not say what a leaver waits for, so that cause is inferred. P58 promises no time, so three minutes may be the wrong limit for this step. We have not changed it.
+We first blamed the wait for two liars. That was wrong: both had been evicted before the leaves began. A tester who wrote neither the product nor the check then logged each round of the release, in this release and in 7df0df12, and found three stretches.
+
+| stretch | what takes the time | in the run that failed | this release | 7df0df12 |
+|---|---|---|---|---|
+| until the last seat has gone | A cohort lets its leavers go a handover's time apart, which is 12 s. The evictions had left all seven in every cohort, so that takes 72 s at least. | about 70 to 90 s | 40 to 82 s | 39 to 64 s, and one had no seat |
+| the grace | It is a timer. | 30 s | 30 s | 30 s |
+| the wait for receipts | A copy goes only when all seven members answer in one term, or the wait for the last ones is over. The storm nearly always has a node out. | not logged | 46 of 54 rounds that freed nothing had a member silent | 33 of 41 |
+| the slowest `leave` | | 180 to 205 s | 131 s | 134 s |
+
+The last two columns are one run each, side by side on four cores each, in which the evictions came later. With three networks of each release on the same four cores, no leaver of either had finished after 186 s. So we found no sign that the product has become slower to leave. The split of the run that failed is inferred from its terms and from these runs, since it had no such log.
+
+**The test was wrong.** It kept the outages going until the last `leave` had returned, and gave that three minutes from its start. But [a later term may begin the wait again](../docs/design.md#repair), and each restart brings a term, so no time is promised while outages go on. Even one wait is too much: the timers alone come to 72 + 30 + 90 = 192 s.
+The outages and their three minutes are as they were. The seats must now be gone after 150 s of them, which the old limit implied. If a leaver is still waiting at three minutes, the outages end, and it has the documented wait of three graces, or 90 s.
+That allows a leave that takes 180 to 270 s, and nothing else that was not allowed. `TestAllTheFoundersLeaveAtOnceUnderLoad`, whose crashes end, still has three minutes in all.
 
 **Planted bugs.** Each was built with `go build -overlay`, and run on `disks`.
 

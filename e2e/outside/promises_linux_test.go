@@ -9,8 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -92,10 +90,13 @@ func newFullStorm(n *network, name string, haveDisks bool) *storm {
 }
 
 // check runs a step that waits for something that is promised, and tallies how that went.
+// Once the test has failed, a further error cannot be seen here, so a step that returns is not counted at all.
 func (s *storm) check(name string, step func()) {
-	failedBefore, broken := s.t.Failed(), 1
-	defer func() { tallied.add(name, 1, broken) }()
-	if step(); failedBefore || !s.t.Failed() {
+	failedBefore, judged, broken := s.t.Failed(), 1, 1
+	defer func() { tallied.add(name, judged, broken) }()
+	if step(); failedBefore {
+		judged, broken = 0, 0
+	} else if !s.t.Failed() {
 		broken = 0
 	}
 }
@@ -317,27 +318,7 @@ func stormOfTurnover(t *testing.T) {
 		}
 		s.heal(forever)
 	}
-	var gone atomic.Int32
-	leavers := without(founders, s.bad...)
-	s.check(foundersLeave, func() {
-		var leaving sync.WaitGroup
-		defer leaving.Wait()
-		for _, peer := range leavers {
-			s.tell("leave", peer)
-			leaving.Go(func() {
-				defer gone.Add(1)
-				if r := lanternpost(peer.Dir, nil, "leave"); r.code != done {
-					t.Errorf("%s: %v", peer.Dir, r)
-				} else if err := os.RemoveAll(peer.Dir); err != nil {
-					t.Error(err)
-				}
-			})
-		}
-		outagesUntil(func() bool { return int(gone.Load()) == len(leavers) })
-		for _, peer := range leavers {
-			s.awaitEnd(peer.process)
-		}
-	})
+	s.check(foundersLeave, func() { s.leave(without(founders, s.bad...), outagesUntil) })
 	s.endLies()
 	s.tell("death of the last signers", s.bad...)
 	s.kill(s.bad...)
