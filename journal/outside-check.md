@@ -603,7 +603,7 @@ We first blamed the wait for two liars. That was wrong: both had been evicted be
 | the wait for receipts | A copy goes only when all seven members answer in one term, or the wait for the last ones is over. The storm nearly always has a node out. | not logged | 46 of 54 rounds that freed nothing had a member silent | 33 of 41 |
 | the slowest `leave` | | 180 to 205 s | 131 s | 134 s |
 
-The last two columns are one run each, side by side on four cores each, in which the evictions came later. With three networks of each release on the same four cores, no leaver of either had finished after 186 s. So we found no sign that the product has become slower to leave. The split of the run that failed is inferred from its terms and from these runs, since it had no such log.
+The last two columns are one run each, side by side on four cores each. With three networks of each release on the same four cores, no leaver of either had finished after 186 s. So we found no sign that the product has become slower to leave. The split of the run that failed is inferred from its terms and from these runs, since it had no such log.
 
 **The test was wrong.** It kept the outages going until the last `leave` had returned, and gave that three minutes from its start. But [a later term may begin the wait again](../docs/design.md#repair), and each restart brings a term, so no time is promised while outages go on. Even one wait is too much: the timers alone come to 72 + 30 + 90 = 192 s.
 The outages and their three minutes are as they were. The seats must now be gone after 150 s of them, which the old limit implied. If a leaver is still waiting at three minutes, the outages end, and it has the documented wait of three graces, or 90 s.

@@ -311,6 +311,7 @@ func stormOfTurnover(t *testing.T) {
 	for i := range founders {
 		s.joinAs(fmt.Sprint("heir", i))
 	}
+	s.lie("bluff", "stale") // again, since an eviction may have come after the first pardon
 	outagesUntil := func(over func() bool) {
 		for ; !over(); time.Sleep(time.Second) {
 			s.heal(now())
