@@ -590,8 +590,9 @@ These runs had four cores of a machine whose load was 100 to 200, so they show s
 | 4bd6c41d, from a fresh clone and an empty home | 380104 | all five | 26,025 | 6,750 | 528 | 191 | 5,951 | no rule broke, but **one wait ran out** |
 | 4bd6c41d | 380105 | `up` | 4,008 | 839 | 42 | 14 | 5,749 | no rule broke |
 | 4bd6c41d | 380102 | `disks`, twice | 2,281 | 600 | 33 | 27 | 0 | no rule broke |
+| d8c19635, on eight cores, by a tester who wrote neither it nor the check | 380104 | all five | 33,886 | 8,124 | 519 | 191 | 14,721 | **54 rows held, none broke, and 41 were not checked** |
 
-Only the last run had all of the changes that the second planted bug led to. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 94, and for many of those it covers only a part of the row.
+Only the last two runs had all of the changes that the second planted bug led to, and only the last had those that are described below. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 95, and for many of those it covers only a part of the row.
 
 **The wait that ran out** made the table call P58 broken. Three of seven `leave` commands had not returned after three minutes. Their peers ended by themselves within 25 s more, and everything was read back.
 We first blamed the wait for two liars. That was wrong: both had been evicted before the leaves began. A tester who wrote neither the product nor the check then logged each round of the release, in this release and in 7df0df12, and found three stretches.
@@ -608,6 +609,12 @@ The last two columns are one run each, side by side on four cores each. With thr
 **The test was wrong.** It kept the outages going until the last `leave` had returned, and gave that three minutes from its start. But [a later term may begin the wait again](../docs/design.md#repair), and each restart brings a term, so no time is promised while outages go on. Even one wait is too much: the timers alone come to 72 + 30 + 90 = 192 s.
 The outages and their three minutes are as they were. The seats must now be gone after 150 s of them, which the old limit implied. If a leaver is still waiting at three minutes, the outages end, and it has the documented wait of three graces, or 90 s.
 That allows a leave that takes 180 to 270 s, and nothing else that was not allowed. `TestAllTheFoundersLeaveAtOnceUnderLoad`, whose crashes end, still has three minutes in all.
+With a planted bug that keeps leavers in one cohort, the new step failed on both its limits. In the last run above, the leaves took 108 to 157 s, so the old limit would have been met too.
+
+**Three more faults of the check** came to light then, and are mended.
+- With seed 380104 the liars never bluffed. They were pardoned before they had been evicted, and so had no seats. They are now pardoned again.
+- After a failure, later steps on that network were counted as held, though their errors could not be seen. They are now not counted.
+- The rule on rival `add`s bore on no row, so a breach would have failed the test and left the table clean.
 
 **Planted bugs.** Each was built with `go build -overlay`, and run on `disks`.
 
@@ -618,7 +625,7 @@ That allows a leave that takes 180 to 270 s, and nothing else that was not allow
 
 The first showed a message with a false cause: an `add` whose base is lost and written off while it runs blames another writer, though it also names the gap.
 
-**Not checked:** P7 to P9, P21, P25, P33 to P36, P39, P40, P43 to P45, P47 to P49, P55 to P57, P59, P60, P63 to P65, P68, P69, P72 to P74, P81, P82, P84 to P88, P90, P92 and P93.
+**Not checked:** P7 to P9, P21, P25, P33 to P36, P39, P40, P43 to P45, P47 to P49, P55 to P57, P59, P60, P63 to P65, P68, P69, P72 to P74, P81, P82, P84 to P88, P90 and P92 to P94.
 Nor are the parts of other rows that take a changed writer or steward: backdated proofs, proofs that are held back, and stewards that lie. Rival `add`s are judged only for real conflicts with no effect, since no command shows which revision an `add` began from.
 
 ## Our wrong guesses
