@@ -590,12 +590,31 @@ These runs had four cores of a machine whose load was 100 to 200, so they show s
 | 4bd6c41d, from a fresh clone and an empty home | 380104 | all five | 26,025 | 6,750 | 528 | 191 | 5,951 | no rule broke, but **one wait ran out** |
 | 4bd6c41d | 380105 | `up` | 4,008 | 839 | 42 | 14 | 5,749 | no rule broke |
 | 4bd6c41d | 380102 | `disks`, twice | 2,281 | 600 | 33 | 27 | 0 | no rule broke |
+| d8c19635, on eight cores, by a tester who wrote neither it nor the check | 380104 | all five | 33,886 | 8,124 | 519 | 191 | 14,721 | **54 rows held, none broke, and 41 were not checked** |
 
-Only the last run had all of the changes that the second planted bug led to. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 94, and for many of those it covers only a part of the row.
+Only the last two runs had all of the changes that the second planted bug led to, and only the last had those that are described below. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 95, and for many of those it covers only a part of the row.
 
 **The wait that ran out** made the table call P58 broken. Three of seven `leave` commands had not returned after three minutes. Their peers ended by themselves within 25 s more, and everything was read back.
-The leavers were still getting ready for new terms 85 s after they began, on starved cores and with a newcomer restarting every few seconds. A leaver then waits for every member, for up to four graces, which is 120 s with the quick timers, and two members were liars.
-Those times add up to what we saw, but the logs do not say what a leaver waits for, so that cause is inferred. P58 promises no time, so three minutes may be the wrong limit for this step. We have not changed it.
+We first blamed the wait for two liars. That was wrong: both had been evicted before the leaves began. A tester who wrote neither the product nor the check then logged each round of the release, in this release and in 7df0df12, and found three stretches.
+
+| stretch | what takes the time | in the run that failed | this release | 7df0df12 |
+|---|---|---|---|---|
+| until the last seat has gone | A cohort lets its leavers go a handover's time apart, which is 12 s. The evictions had left all seven in every cohort, so that takes 72 s at least. | about 70 to 90 s | 40 to 82 s | 39 to 64 s, and one had no seat |
+| the grace | It is a timer. | 30 s | 30 s | 30 s |
+| the wait for receipts | A copy goes only when all seven members answer in one term, or the wait for the last ones is over. The storm nearly always has a node out. | not logged | 46 of 54 rounds that freed nothing had a member silent | 33 of 41 |
+| the slowest `leave` | | 180 to 205 s | 131 s | 134 s |
+
+The last two columns are one run each, side by side on four cores each. With three networks of each release on the same four cores, no leaver of either had finished after 186 s. So we found no sign that the product has become slower to leave. The split of the run that failed is inferred from its terms and from these runs, since it had no such log.
+
+**The test was wrong.** It kept the outages going until the last `leave` had returned, and gave that three minutes from its start. But [a later term may begin the wait again](../docs/design.md#repair), and each restart brings a term, so no time is promised while outages go on. Even one wait is too much: the timers alone come to 72 + 30 + 90 = 192 s.
+The outages and their three minutes are as they were. The seats must now be gone after 150 s of them, which the old limit implied. If a leaver is still waiting at three minutes, the outages end, and it has the documented wait of three graces, or 90 s.
+That allows a leave that takes 180 to 270 s, and nothing else that was not allowed. `TestAllTheFoundersLeaveAtOnceUnderLoad`, whose crashes end, still has three minutes in all.
+With a planted bug that keeps leavers in one cohort, the new step failed on both its limits. In the last run above, the leaves took 108 to 157 s, so the old limit would have been met too.
+
+**Three more faults of the check** came to light then, and are mended.
+- With seed 380104 the liars never bluffed. They were pardoned before they had been evicted, and so had no seats. They are now pardoned again.
+- After a failure, later steps on that network were counted as held, though their errors could not be seen. They are now not counted.
+- The rule on rival `add`s bore on no row, so a breach would have failed the test and left the table clean.
 
 **Planted bugs.** Each was built with `go build -overlay`, and run on `disks`.
 
@@ -606,7 +625,7 @@ Those times add up to what we saw, but the logs do not say what a leaver waits f
 
 The first showed a message with a false cause: an `add` whose base is lost and written off while it runs blames another writer, though it also names the gap.
 
-**Not checked:** P7 to P9, P21, P25, P33 to P36, P39, P40, P43 to P45, P47 to P49, P55 to P57, P59, P60, P63 to P65, P68, P69, P72 to P74, P81, P82, P84 to P88, P90, P92 and P93.
+**Not checked:** P7 to P9, P21, P25, P33 to P36, P39, P40, P43 to P45, P47 to P49, P55 to P57, P59, P60, P63 to P65, P68, P69, P72 to P74, P81, P82, P84 to P88, P90 and P92 to P94.
 Nor are the parts of other rows that take a changed writer or steward: backdated proofs, proofs that are held back, and stewards that lie. Rival `add`s are judged only for real conflicts with no effect, since no command shows which revision an `add` began from.
 
 ## Our wrong guesses
