@@ -52,6 +52,7 @@ type Peers struct {
 	// NoDatagrams says that the caller's own line drops datagrams, so that its calls go by stream. The
 	// transport sets it, and clears it as soon as a probe is answered. It is worth keeping between runs.
 	NoDatagrams atomic.Bool
+	Crowded atomic.Bool
 
 	mu        sync.Mutex
 	byID      *recent.Map[proof.Key, *Peer]

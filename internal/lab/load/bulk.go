@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +70,9 @@ func (d *Driver) ReadBack(ctx context.Context, network *client.Network, number u
 			r, _ := d.begin(Op{Due: time.Since(d.Origin), Client: number, Name: j.name})
 			r.Op, r.Want = history.Final, RevisionOf(j.revision)
 			call, cancel := context.WithTimeout(ctx, d.Timeout)
+			t0 := time.Now()
 			d.read(call, reader, r, client.GetOptions{Revision: j.revision})
+			if r.Outcome != history.OK { fmt.Fprintln(os.Stderr, "DBGF", j.name, time.Since(t0).Round(time.Millisecond), r.Err) }
 			cancel()
 			if r.Outcome != history.Refused || time.Now().After(until) || ctx.Err() != nil {
 				if d.Report(r); !r.Verified {

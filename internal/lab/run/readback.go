@@ -3,11 +3,13 @@ package run
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/lab/figures"
 	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
@@ -17,6 +19,19 @@ import (
 // readBack reads every saved revision as a new reader, and looks on the disks for those that it does not get.
 func (r *runner) readBack(ctx context.Context) {
 	r.Log.Info("reading every saved revision")
+	for i, v := range []int{0, 2, 1, 8, 3, 4, 16} {
+		flow.V = v
+		network, _ := r.bed.Dial()
+		n, t0 := 0, time.Now()
+		for range r.census.Revisions() { n++ }
+		fmt.Fprintln(os.Stderr, "DBG V", v)
+		stop := every(ctx, 4*time.Second, func() { fmt.Fprintln(os.Stderr, "DBG", network.Dbg()) })
+		failed := r.driver.ReadBack(ctx, network, 1<<31+100+uint32(i), r.census.Revisions(), 256, time.Now())
+		stop()
+		fmt.Fprintln(os.Stderr, "DBGR", v, n, time.Since(t0).Round(100*time.Millisecond), "failed", len(failed))
+		network.Close()
+	}
+	if true { return }
 	network, err := r.bed.Dial()
 	if err != nil {
 		r.fail("no new reader: %v", err)

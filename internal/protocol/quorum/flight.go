@@ -124,7 +124,7 @@ func (r *read) plan(members []*source) (copies, pieces []*source) {
 	if len(sound) > 1 && rank(sound[1]) > 0 && !r.AnyHolder && r.peers.Spare(now) && r.peers.Spend(now, flow.Hedged, wire.PieceBytes) == 0 {
 		copies = sound[:2]
 	}
-	if !r.NoBytes && r.largest > r.atOnce && r.rounds == 0 && !r.route.throttle.Holding(now) {
+	if !r.NoBytes && r.largest > r.atOnce && r.rounds == 0 && !(flow.V&2 != 0 && r.peers.Crowded.Load()) && flow.V&16 == 0 && !r.route.throttle.Holding(now) {
 		for index := range piece.Count(r.largest) {
 			pieces = append(pieces, sound[index%len(sound)])
 		}

@@ -62,6 +62,7 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	if r.Bulk && (len(c.waiting) > 0 || !c.window.admits()) && !c.window.hasPlaceFor(p) {
 		c.Peers.Setbacks.Count(flow.WindowFull)
 		c.waiting, call.since = append(c.waiting, call), now
+c.Peers.Crowded.Store(true)
 		c.expect(call, now)
 		return effects{}
 	}
@@ -108,6 +109,7 @@ func (c *Client) admit(now time.Time) (todo []effects) {
 			todo = append(todo, c.request(call, now))
 		}
 	}
+	c.Peers.Crowded.Store(len(c.waiting) > 0)
 	return todo
 }
 
@@ -312,6 +314,8 @@ func (call *call) progress() int {
 func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects {
 	switch r := call.reply; {
 	case a.length <= fragmentBytes:
+		if call.Bulk && flow.V&4 != 0 { c.window.noteReply(1) }
+		if call.Bulk && flow.V&8 != 0 { c.window.wire = c.window.wire.Plus(now, wireMemory, call.trip.Least.Seconds()*float64(call.flying), 1e300) }
 		return c.end(call, slices.Clone(a.data), nil)
 	case !call.Long && fragments(a.length) > minWindow:
 		return c.end(call, nil, ErrNoPath) // or one packet would cost us a megabyte

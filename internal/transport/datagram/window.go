@@ -103,5 +103,6 @@ func (w *sharedWindow) arrived(now time.Time, trip time.Duration, lost int) {
 	w.wire = w.wire.Plus(now, wireMemory, trip.Seconds(), math.MaxFloat64)
 	crossing := w.wire.Value(now, wireMemory) / wireMemory.Seconds()
 	least := leastSharedWindow + wireGain*crossing
+	if flow.V&1 != 0 { crossing *= wireGain }
 	w.size = min(max(w.size+1-lost*lossTolerance, int(least*lossTolerance)), w.limit+int(crossing*lossTolerance))
 }

@@ -1,0 +1,2 @@
+package transport
+func (n *Node) Dbg() string { return n.datagrams.Dbg() }
