@@ -177,10 +177,10 @@ A steward's folder has one more file, and one that cannot save the marks [grants
 
 ## Levels, certificates and the limit on reads
 
-We measured `4bd6c41d` against `7df0df12`, alternately, on an idle machine with 32 cores, with seeds 81401 to 81403. Each run was `lanternlab run town --cores 32`, and then `lanternlab bench --ops put,get --duration 2s --put-mib 256`.
-The host kept the processors waiting for 112 s in the first run of `4bd6c41d`, and for under 10 in the others. No run was void, no read missed, and there was no violation.
+We measured `71a67e56` against `7df0df12`, alternately, on an idle machine with 32 cores, with seeds 81401 to 81403. Each run was `lanternlab run town --cores 32`, and then `lanternlab bench --ops put,get --duration 2s --put-mib 256`.
+The host kept the processors waiting for 112 s in the first run of `71a67e56`, and for under 10 in the others. No run was void, no read missed, and there was no violation.
 
-| ms, unless it says otherwise | `7df0df12` | `4bd6c41d` |
+| ms, unless it says otherwise | `7df0df12` | `71a67e56` |
 |---|---|---|
 | read p99, up to 64 KB | 217, 236, 233 | 221, 207, 223 |
 | read p99, larger | 606, 647, 762 | 647, 672, 664 |

@@ -73,7 +73,7 @@ We read the same 820 revisions through a new client for each design, in this ord
 | empty answers count in the size that is expected of a reply | 69 |
 | no guesses at pieces, ever | 73 |
 
-We chose the one that only takes requests away. Those that widen the window would overrun a narrow line when the guesses began to hit, and to make no guesses costs a lone read a round trip.
+The designs that lost are in commit `51476d1e`. We chose the one that only takes requests away. Those that widen the window would overrun a narrow line when the guesses began to hit, and to make no guesses costs a lone read a round trip.
 With it, two whole runs of `world` on new seeds had no violation, and 96 and 91 final reads a second. A third had none either, but was void, and so shows little.
 
 ## What we did not do, and what is left

@@ -585,12 +585,12 @@ These runs had four cores of a machine whose load was 100 to 200, so they show s
 
 | programs | seed | networks | calls | other requests | looks | faults | falsified replies | result |
 |---|---|---|---|---|---|---|---|---|
-| 3b115ffe | 380101 | all but `turnover` | 13,122 | 3,458 | 277 | 85 | 5,367 | no rule broke |
-| 4bd6c41d | 380103 | `turnover` | 9,986 | 2,543 | 114 | 45 | 1,894 | no rule broke |
-| 4bd6c41d, from a fresh clone and an empty home | 380104 | all five | 26,025 | 6,750 | 528 | 191 | 5,951 | no rule broke, but **one wait ran out** |
-| 4bd6c41d | 380105 | `up` | 4,008 | 839 | 42 | 14 | 5,749 | no rule broke |
-| 4bd6c41d | 380102 | `disks`, twice | 2,281 | 600 | 33 | 27 | 0 | no rule broke |
-| d8c19635, on eight cores, by a tester who wrote neither it nor the check | 380104 | all five | 33,886 | 8,124 | 519 | 191 | 14,721 | **54 rows held, none broke, and 41 were not checked** |
+| 2014a704 | 380101 | all but `turnover` | 13,122 | 3,458 | 277 | 85 | 5,367 | no rule broke |
+| 71a67e56 | 380103 | `turnover` | 9,986 | 2,543 | 114 | 45 | 1,894 | no rule broke |
+| 71a67e56, from a fresh clone and an empty home | 380104 | all five | 26,025 | 6,750 | 528 | 191 | 5,951 | no rule broke, but **one wait ran out** |
+| 71a67e56 | 380105 | `up` | 4,008 | 839 | 42 | 14 | 5,749 | no rule broke |
+| 71a67e56 | 380102 | `disks`, twice | 2,281 | 600 | 33 | 27 | 0 | no rule broke |
+| abe78c42, on eight cores, by a tester who wrote neither it nor the check | 380104 | all five | 33,886 | 8,124 | 519 | 191 | 14,721 | **54 rows held, none broke, and 41 were not checked** |
 
 Only the last two runs had all of the changes that the second planted bug led to, and only the last had those that are described below. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 95, and for many of those it covers only a part of the row.
 

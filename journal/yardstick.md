@@ -47,7 +47,7 @@ In `town` on 32 cores it takes about 60 ms of processor for each call, and on fo
 
 | tried; one short run each | ms a call | |
 |---|---|---|
-| Packets are handed over in ticks of 0.5 ms (`286ed0f8`) | about 57 | Taken out. In `world` the line's median lateness was 1.6 ms, against 1.0 without. |
+| Packets are handed over in ticks of 0.5 ms (`3586fea5`) | about 57 | Taken out. In `world` the line's median lateness was 1.6 ms, against 1.0 without. |
 | The process keeps to eight threads once the load starts | 51, against 68 just before | Not in yet. The host was contended, and `world` takes 7.6 cores, so eight might void it. The line's p99 was 2.7 ms against 18, so try it again first. |
 
 What is left to try is to poll all the devices from a few threads, and to let the kernel pass whole bursts through them.
