@@ -581,7 +581,7 @@ The earlier checks of all rows used code that was thrown away, so none could be 
 We built it on the storms and their rules, and not on the lab's checker, because only they drive the command, the gateway and folders. It adds cuts and partitions, stewards that are wiped or rolled back, rival `add`s, an upgrade from 7df0df12 under load, and a whole turnover of peers.
 Its new rules are for exit code 9, unanchored or forked reads, `where` on a folder, stamps, and the level.
 
-These runs had four cores of a machine whose load was 100 to 200, so they show safety and nothing about speed.
+These runs had four or eight cores of a busy machine, so they show safety and nothing about speed.
 
 | programs | seed | networks | calls | other requests | looks | faults | falsified replies | result |
 |---|---|---|---|---|---|---|---|---|
@@ -591,8 +591,9 @@ These runs had four cores of a machine whose load was 100 to 200, so they show s
 | 71a67e56 | 380105 | `up` | 4,008 | 839 | 42 | 14 | 5,749 | no rule broke |
 | 71a67e56 | 380102 | `disks`, twice | 2,281 | 600 | 33 | 27 | 0 | no rule broke |
 | abe78c42, on eight cores, by a tester who wrote neither it nor the check | 380104 | all five | 33,886 | 8,124 | 519 | 191 | 14,721 | **54 rows held, none broke, and 41 were not checked** |
+| 7d4030e2, likewise, since the read path had changed | 380104 | all five | 36,056 | 8,544 | 499 | 202 | 15,373 | **the same** |
 
-Only the last two runs had all of the changes that the second planted bug led to, and only the last had those that are described below. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 95, and for many of those it covers only a part of the row.
+Only the last three runs had all of the changes that the second planted bug led to, and only the last two had those that are described below. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 95, and for many of those it covers only a part of the row.
 
 **The wait that ran out** made the table call P58 broken. Three of seven `leave` commands had not returned after three minutes. Their peers ended by themselves within 25 s more, and everything was read back.
 We first blamed the wait for two liars. That was wrong: both had been evicted before the leaves began. A tester who wrote neither the product nor the check then logged each round of the release, in this release and in 7df0df12, and found three stretches.
@@ -609,7 +610,7 @@ The last two columns are one run each, side by side on four cores each. With thr
 **The test was wrong.** It kept the outages going until the last `leave` had returned, and gave that three minutes from its start. But [a later term may begin the wait again](../docs/design.md#repair), and each restart brings a term, so no time is promised while outages go on. Even one wait is too much: the timers alone come to 72 + 30 + 90 = 192 s.
 The outages and their three minutes are as they were. The seats must now be gone after 150 s of them, which the old limit implied. If a leaver is still waiting at three minutes, the outages end, and it has the documented wait of three graces, or 90 s.
 That allows a leave that takes 180 to 270 s, and nothing else that was not allowed. `TestAllTheFoundersLeaveAtOnceUnderLoad`, whose crashes end, still has three minutes in all.
-With a planted bug that keeps leavers in one cohort, the new step failed on both its limits. In the last run above, the leaves took 108 to 157 s, so the old limit would have been met too.
+With a planted bug that keeps leavers in one cohort, the new step failed on both its limits. In the last two runs above, the leaves took 95 to 157 s, so the old limit would have been met too.
 
 **Three more faults of the check** came to light then, and are mended.
 - With seed 380104 the liars never bluffed. They were pardoned before they had been evicted, and so had no seats. They are now pardoned again.
