@@ -95,6 +95,7 @@ func NewClient(keys *Keyring) (*Client, error) {
 		calls: make(map[uint64]*call), next: randomUint64(), window: newSharedWindow(s.capacity),
 	}
 	c.timer = time.AfterFunc(maxRetryDelay, c.tick)
+	c.timer.Stop() // the first call sets it, and until then Peers may be replaced
 	s.refused = c.refused
 	go func() {
 		defer close(c.stopped)
