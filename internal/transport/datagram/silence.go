@@ -20,6 +20,8 @@ const (
 	// A line that has worked is doubted only when leastSilent targets are silent together, which is more than may be dead in a cohort.
 	// A swamped steward would be no better off if all its callers dialled it.
 	leastSilent = 3
+	// straggle is how long after a call's start an answer to another is no sign that the line still works.
+	straggle = 50 * time.Millisecond
 )
 
 // A silence is the trials that have been made since a datagram last came.
@@ -33,9 +35,17 @@ func (c *Client) longSilence() time.Duration {
 	return max(blockedAfter, 3*c.Peers.Anyone.Lately()) + c.window.queueing
 }
 
+// metSilence reports whether nothing has come since a call began, but for answers to others that were then on their way.
+func (c *Client) metSilence(call *call) bool {
+	if call.Body == nil || call.started.IsZero() {
+		return false
+	}
+	return c.heard.Before(call.started) || !call.answered && c.heard.Sub(call.started) < straggle
+}
+
 // trialAt returns when a call is a reason for a trial, if nothing answers until then. It returns zero if it never is.
 func (c *Client) trialAt(call *call) time.Time {
-	if call.Body == nil || call.started.IsZero() || !c.heard.Before(call.started) {
+	if !c.metSilence(call) {
 		return time.Time{}
 	}
 	at := call.started.Add(trialAfter)
@@ -68,7 +78,7 @@ func (c *Client) beginsTrial(call *call, now time.Time) bool {
 func (c *Client) severalAreSilent() bool {
 	silent := make(map[*path]bool)
 	for _, call := range c.calls {
-		if call.Body != nil && call.started.After(c.heard) {
+		if c.metSilence(call) {
 			if silent[call.path] = true; len(silent) == leastSilent {
 				return true
 			}
