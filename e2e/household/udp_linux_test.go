@@ -80,6 +80,10 @@ func TestWhereUDPIsDroppedOnlyTheFirstCallWaitsForIt(t *testing.T) {
 			return read
 		},
 	} {
+		// What a call takes with UDP, such as starting a program and syncing its home, is no wait for a datagram.
+		n.DropClientsUDP(false)
+		withUDP := begin()
+		usual := min(timed(withUDP, names[0]), timed(withUDP, names[1]), timed(withUDP, names[2]))
 		var firsts, laters []time.Duration
 		for range 3 {
 			call := begin()
@@ -91,8 +95,8 @@ func TestWhereUDPIsDroppedOnlyTheFirstCallWaitsForIt(t *testing.T) {
 			}
 			laters = append(laters, slowest)
 		}
-		if t.Logf("%s took %v at first, and at most %v later", kind, firsts, laters); slices.Min(firsts) > first || slices.Min(laters) > later {
-			t.Errorf("%s may take %v at first, and %v later", kind, first, later)
+		if t.Logf("%s took %v at first, and at most %v later; with UDP, %v", kind, firsts, laters, usual); slices.Min(firsts) > first || slices.Min(laters) > usual+later {
+			t.Errorf("%s may take %v at first, and %v later", kind, first, usual+later)
 		}
 	}
 
