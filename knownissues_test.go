@@ -45,15 +45,20 @@ func markedBugs(t *testing.T) map[string]string {
 	return bugs
 }
 
-func TestTheKnownIssuesAndTheMarksNameTheSameBugs(t *testing.T) {
-	_, section, found := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
+// section returns the text under one of a document's main headings.
+func section(t *testing.T, name, title string) string {
+	_, text, found := strings.Cut(prose(t, name), "\n## "+title+"\n")
 	if !found {
-		t.Fatal("the README has no known issues")
+		t.Fatalf("%s has no section %q", name, title)
 	}
-	section, _, _ = strings.Cut(section, "\n## ")
+	text, _, _ = strings.Cut(text, "\n## ")
+	return text
+}
 
+func TestTheKnownIssuesAndTheMarksNameTheSameBugs(t *testing.T) {
+	const page = "docs/known-issues.md"
 	marked, listed := markedBugs(t), map[string]bool{}
-	for _, issue := range knownIssue.FindAllStringSubmatch(section, -1) {
+	for _, issue := range knownIssue.FindAllStringSubmatch(section(t, page, "Open bugs"), -1) {
 		listed[issue[1]] = true
 		if marked[issue[1]] == "" {
 			t.Errorf("%s is a known issue, but no test is marked with it", issue[1])
@@ -61,7 +66,17 @@ func TestTheKnownIssuesAndTheMarksNameTheSameBugs(t *testing.T) {
 	}
 	for bug, file := range marked {
 		if !listed[bug] {
-			t.Errorf("%s marks a test with %s, which is not among the README's known issues", file, bug)
+			t.Errorf("%s marks a test with %s, which %s does not list", file, bug, page)
+		}
+	}
+
+	summary := section(t, "README.md", "Known issues")
+	if !strings.Contains(summary, "]("+page+")") {
+		t.Errorf("the README's known issues do not link to %s", page)
+	}
+	for _, issue := range knownIssue.FindAllStringSubmatch(summary, -1) {
+		if !listed[issue[1]] {
+			t.Errorf("the README names %s, which %s does not list", issue[1], page)
 		}
 	}
 }
@@ -74,8 +89,8 @@ func TestEveryPromiseIsListedWithTestsThatExist(t *testing.T) {
 		}
 	})
 	rows := promiseRow.FindAllStringSubmatch(prose(t, "docs/promise-list.md"), -1)
-	if len(rows) != 95 {
-		t.Errorf("%d promises are listed, and none of the 95 may be dropped", len(rows))
+	if len(rows) != 106 {
+		t.Errorf("%d promises are listed, and none of the 106 may be dropped", len(rows))
 	}
 	number := 0
 	for _, row := range rows {

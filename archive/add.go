@@ -38,6 +38,9 @@ type AddOptions struct {
 	// no speed. It is off because those are what a mistyped name and a disk that is not mounted look like. Set it when you mean one of
 	// them. See journal/replacing.md.
 	Replace bool
+	// Stamps is a file, one for each name, in which Add notes what it has read. It then reads only the files that have changed since,
+	// where the system is sure to show that. It is empty by default because it needs a place outside the tree. See journal/stamps.md.
+	Stamps string
 
 	Progress *Progress
 	// Added is told of each entry, once it has been read.
@@ -71,6 +74,8 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	defer cancel()
 	asked := make(chan room, 1)
 	go func() { asked <- a.askRoom(ctx) }()
+	allowed := make(chan error, 1)
+	go func() { allowed <- a.mayWrite(ctx, name) }()
 	last, err := a.readBase(ctx, name) // first, so that whatever is saved while the tree is read counts as a rival
 	if err != nil {
 		return nil, err
@@ -91,6 +96,9 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 			return nil, err
 		}
 	}
+	if err := <-allowed; err != nil && !o.DryRun {
+		return nil, err
+	}
 	o.Progress.Total.Store(total.Bytes)
 	var titleUnsure bool
 	if o.Title == "" && len(last.unread) > 0 {
@@ -101,17 +109,17 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	room := <-asked
 	err = a.checkRoom(ctx, room, total, func() (int64, error) {
 		trial := m
-		return a.upload(ctx, tree, &trial, AddOptions{DryRun: true, Resend: o.Resend, Progress: new(Progress)})
+		return a.upload(ctx, tree, &trial, AddOptions{DryRun: true, Resend: o.Resend, Stamps: o.Stamps, Progress: new(Progress)})
 	})
 	if err != nil {
 		return nil, err
 	}
 	f := &Folder{Name: name, TitleUnsure: titleUnsure, Unkept: tree.unkept.Unkept, QuotaUnchecked: room.unknown, archive: a, pinned: o.DryRun}
 
-	// A name that has no folder is passed over in the list, so it can be entered while the chunks are uploaded.
-	listed := make(chan enlisting, 1)
+	// A name that has no folder is passed over in the list, so it can get its label while the chunks are uploaded.
+	listed := make(chan error, 1)
 	if !o.DryRun {
-		go func() { listed <- a.enlist(ctx, name) }()
+		go func() { listed <- a.label(ctx, name) }()
 	}
 
 	if _, err := a.upload(ctx, tree, &m, o); err != nil {
@@ -121,12 +129,9 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	}
 
 	// The name is listed first, so that no interruption leaves a saved folder out.
-	list := <-listed
-	if list.err != nil && o.Progress.Moved.Load() > 0 {
-		list = a.enlist(ctx, name) // it may have been crowded out by our own uploads
-	}
-	if list.err != nil {
-		list.err = a.enlistElsewhere(ctx, name)
+	unlisted := <-listed
+	if unlisted != nil && o.Progress.Moved.Load() > 0 {
+		unlisted = a.label(ctx, name) // it may have been crowded out by our own uploads
 	}
 
 	block := a.kept(ctx, a.blocks, name)
@@ -136,29 +141,46 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	}
 	if !unchanged() || !block.Fresh || !block.Kept || blemished(block) {
 		m.Date, m.Note = proof.At(time.Now()), o.Note
-		if block, err = a.commit(ctx, name, &m, last); err != nil {
+		again := func() error {
+			_, err := a.upload(ctx, tree, &m, AddOptions{Progress: new(Progress)})
+			return err
+		}
+		if block, err = a.commit(ctx, name, &m, last, again); err != nil {
 			return nil, err
 		}
 		f.Replaced = last.holds
+		if err := a.afterCommit(ctx, name, &m, block, last, again); err != nil {
+			return nil, fmt.Errorf("%w: revision %v is saved, but may lack chunks, so add it again: %v", client.ErrUnknown, block.Revision, err)
+		}
 	}
 	block.Data = m.encode()
-	if list.err != nil {
-		list = a.enlist(ctx, name) // the manifest has waited for its own cohort, and the list's may be back too
+	if unlisted != nil {
+		unlisted = a.label(ctx, name) // the manifest has waited for its own cohort, and the label's may be back too
 	}
-	f.Manifest, f.Block, f.Unlisted, f.ListGap = m, block, list.err, list.gap
+	f.Manifest, f.Block, f.Unlisted = m, block, unlisted
 	return f, nil
 }
 
 // upload stores the chunks of a tree, and gives m their root and counts.
 // It returns what the new chunks count against a quota, with their manifest if there are any.
 func (a *Archive) upload(ctx context.Context, tree *diskTree, m *Manifest, o AddOptions) (charged int64, err error) {
-	u := &uploader{AddOptions: o, archive: a, space: m.space, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
+	u := a.newUploader(ctx, m.space, o)
 	w := newTreeWriter(u.save)
+	if !o.Resend {
+		w.stamps, w.reuse, w.reread = openStamps(o.Stamps, m.space, !o.DryRun), u.reuse, tree.read
+	}
 	if err = tree.copyTo(u.uploads.ctx, w, o); err == nil {
 		m.root, err = w.finish()
 	}
-	if err := u.uploads.finish(err); err != nil {
+	err = u.uploads.finish(err)
+	if w.stamps.close(err == nil); err != nil {
 		return 0, cmp.Or(context.Cause(ctx), err) // the manifest was not sent, whatever became of a chunk that was cut short
+	}
+	if u.lacksStamped.Load() {
+		if o.Progress.Done.Store(0); o.DryRun {
+			o.Progress.Moved.Store(0)
+		}
+		return a.upload(ctx, tree, m, AddOptions{DryRun: o.DryRun, Progress: o.Progress})
 	}
 	if m.Counts, charged = w.Counts, u.charged.Load(); charged > 0 {
 		charged += int64(len(m.encode())) + client.RevisionOverheadBytes + listBytes
@@ -228,6 +250,31 @@ type uploader struct {
 	uploads transfers
 	sent    *recent.Map[proof.Hash, bool]
 	charged atomic.Int64 // what the chunks that were sent count against a quota
+
+	lacksStamped atomic.Bool // the network does not have some chunk of a file that was not read
+}
+
+func (a *Archive) newUploader(ctx context.Context, space Space, o AddOptions) *uploader {
+	return &uploader{AddOptions: o, archive: a, space: space, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
+}
+
+// reuse makes sure that the network still has a chunk whose bytes have not been read.
+func (u *uploader) reuse(c stampedChunk) (blob, error) {
+	b := blob{size: c.Size, ChunkID: ChunkID{u.space, c.Hash}}
+	u.Progress.Done.Add(c.Size)
+	if sent, _ := u.sent.Get(b.Hash); sent || u.lacksStamped.Load() {
+		return b, context.Cause(u.uploads.ctx)
+	}
+	u.sent.Put(b.Hash, true)
+	return b, u.uploads.start(0, func(ctx context.Context) error {
+		for _, name := range b.names() {
+			if u.archive.has(ctx, name, u.archive.newestProof(ctx, u.archive.chunks, name), b.Hash, nil) {
+				return nil
+			}
+		}
+		u.lacksStamped.Store(true)
+		return nil
+	})
 }
 
 // save is a sink.
@@ -263,7 +310,7 @@ func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *sha
 		if newest != nil && !newest.Kept && contentOf(newest) != proof.ContentRoot(stored) {
 			u.Progress.Unmended.Add(1)
 		}
-		_, err := a.put(ctx, a.chunks, name, stored, client.PutOptions{Progress: func(bytes int) {
+		_, err := a.put(ctx, a.chunks, name, stored, client.PutOptions{Bulk: true, Progress: func(bytes int) {
 			alive()
 			share.advance(int(int64(bytes) * b.size / int64(len(stored))))
 		}})

@@ -54,14 +54,14 @@ func (a *Archive) readBase(ctx context.Context, name string) (b base, _ error) {
 		}
 		unsure = !confirmed(read)
 	} else if b.unread, _ = a.log(ctx, a.blocks, name); len(b.unread) > 0 { // the newest may be a tombstone, or have lost its bytes
-		b.space = newSpace(name, b.unread[0].Revision)
+		b.space = newSpace(name)
 		if unsure {
 			b.follow(b.unread[0], errUnread)
 		} else if b.unread[0].Deleted { // anything else has come since the read, and is a rival
 			b.follow(b.unread[0], nil)
 		}
 	} else if errors.Is(err, client.ErrAbsent) {
-		b.space = newSpace(name, proof.Revision{})
+		b.space = newSpace(name)
 	} else {
 		return b, err
 	}
@@ -87,7 +87,7 @@ func (b *base) take(name string, read *client.Block) error {
 		return fmt.Errorf("%q: %w; or delete it first", name, err)
 	}
 	b.follow(read, nil)
-	b.Manifest, b.unread, b.holds.IsFolder = Manifest{space: newSpace(name, read.Revision)}, nil, err == nil
+	b.Manifest, b.unread, b.holds.IsFolder = Manifest{space: newSpace(name)}, nil, err == nil
 	if err == nil {
 		b.counts = m.Counts
 	}
@@ -126,10 +126,20 @@ func (a *Archive) checkReplacement(ctx context.Context, name string, b base, tre
 
 // commit saves a manifest, on condition that its base is still the newest revision. If a rival has saved the same tree,
 // it returns that one's revision, and gives m its date. Once an attempt may have taken effect, no later failure says that nothing was written.
-func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base) (saved *client.Block, _ error) {
+//
+// A revision that only repeats the base is no rival. But it may be a sweep's fence, after which chunks are erased that
+// no manifest names. So before it follows one, it calls again, which must see to every chunk anew.
+func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base, again func() error) (saved *client.Block, _ error) {
 	var unknown error
+	checked := on.parent
 	err := a.persist(ctx, func() (err error) {
-		saved, err = a.put(ctx, a.blocks, name, m.encode(), client.PutOptions{IfRevision: on.holds.Revision, IfAbsent: on.holds.Revision.IsZero()})
+		if checked != on.parent {
+			if err := again(); err != nil {
+				return err
+			}
+			checked = on.parent
+		}
+		saved, err = a.put(ctx, a.blocks, name, m.encode(), client.PutOptions{IfRevision: on.parent, IfAbsent: on.parent.IsZero(), IfUnwritten: on.parent.IsZero()})
 		if errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrGap) {
 			saved, err = a.commitAcrossGap(ctx, name, m.encode(), on.parent)
 		}
@@ -140,6 +150,12 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base)
 			return err
 		}
 		newest, unread := a.get(ctx, a.blocks, name, client.GetOptions{})
+		if errors.Is(unread, client.ErrDeleted) && on.holds.Revision.IsZero() {
+			if log, _ := a.log(ctx, a.blocks, name); len(log) > 0 && log[0].Deleted && log[0].Revision.After(on.parent) {
+				on.follow(log[0], nil)
+				return fmt.Errorf("%w: revision %v came first", client.ErrRefused, on.parent)
+			}
+		}
 		if unread != nil {
 			return errNotNewest(name, on.parent, err)
 		}
@@ -163,6 +179,21 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base)
 		return nil, cmp.Or(unknown, err)
 	}
 	return saved, nil
+}
+
+// afterCommit sees to it that no sweep has taken, and no order will take, what the folder now needs.
+func (a *Archive) afterCommit(ctx context.Context, name string, m *Manifest, saved *client.Block, on base, again func() error) error {
+	if saved.Proof.Charter.Gap.Hides(on.parent) { // a fence may have been lost there
+		if err := again(); err != nil {
+			return err
+		} else if contentOf(saved) != proof.ContentRoot(m.encode()) {
+			return errors.New("its files have changed meanwhile")
+		}
+	}
+	if a.caller != nil && on.holds.Revision.IsZero() && !on.parent.IsZero() { // a delete has ended, and its chunks have orders of their own
+		_, _ = a.Tend(ctx, name) // or else the next sweep does
+	}
+	return nil
 }
 
 func errRival(name string, parent proof.Revision, conflict error) error {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
 )
@@ -199,16 +200,25 @@ func TestABlockIsStillPutWhereItsNameCannotBeReadPlainly(t *testing.T) {
 		m.save("tree", "a block", 1)
 		a.chunks = reads(m)
 		a.blocks = troubled{collection: m, get: func(name string) error { return map[string]error{"tree": client.ErrRefused}[name] }} // as below a floor
-		if _, _, err := a.PutBlock(t.Context(), "tree", func() (*client.Block, error) { return m.save("tree", "another", 2) }); err != nil {
+		if _, _, err := a.PutBlock(t.Context(), "tree", m.guarded("tree", "another", 2)); err != nil {
 			t.Errorf("with %s it gives %v", state, err)
 		}
+	}
+}
+
+func (m *memory) guarded(name, data string, id byte) GuardedWrite {
+	return func(approve func() error) (*client.Block, error) {
+		if err := approve(); err != nil {
+			return nil, err
+		}
+		return m.save(name, data, id)
 	}
 }
 
 func TestABlockIsNotPutOverAFolder(t *testing.T) {
 	a, m := newArchive()
 	put := func(name string) error {
-		_, _, err := a.PutBlock(t.Context(), name, func() (*client.Block, error) { return m.save(name, "a block", 1) })
+		_, _, err := a.PutBlock(t.Context(), name, m.guarded(name, "a block", 1))
 		return err
 	}
 	check(t, errors.Join(put("block"), put("block")))
@@ -222,5 +232,22 @@ func TestABlockIsNotPutOverAFolder(t *testing.T) {
 				t.Errorf("with %T it gives %v, want %v", a.chunks, err, want)
 			}
 		}
+	}
+}
+
+// The read answers only once the write has asked for approval and been told to stand back, so the two must overlap.
+func TestAPutBeginsBesideItsReadAndKeepsItsTimeIfThatIsSlow(t *testing.T) {
+	a, m := newArchive()
+	a.timeout = time.Second
+	gaveUp, tries := make(chan struct{}), 0
+	a.chunks = troubled{collection: m, get: func(string) error { <-gaveUp; return nil }}
+	_, _, err := a.PutBlock(t.Context(), "block", func(approve func() error) (*client.Block, error) {
+		if tries++; tries == 1 {
+			defer close(gaveUp)
+		}
+		return m.guarded("block", "a block", 1)(approve)
+	})
+	if err != nil || tries != 2 || len(m.revisions["block"]) != 1 {
+		t.Errorf("%d tries made %d revisions: %v", tries, len(m.revisions["block"]), err)
 	}
 }

@@ -56,7 +56,11 @@ func readPatterns(patterns []string, at, dir string) (top string, _ exclusions, 
 	if p.working, err = syscall.Getwd(); err != nil { // os.Getwd may give the way by which the shell came here
 		return "", nil, fmt.Errorf("find the working folder, in which a pattern may begin: %w", err)
 	}
-	if !filepath.IsAbs(dir) {
+	switch {
+	case filepath.IsAbs(dir):
+	case os.IsPathSeparator(dir[0]): // on Windows, from the root of the working drive
+		p.top = filepath.VolumeName(p.working) + dir
+	default:
 		p.top = filepath.Join(p.working, dir)
 	}
 	p.name = filepath.Base(at)
@@ -72,7 +76,7 @@ func (t *diskTree) excludes(at, below string, info fs.FileInfo) (bool, error) {
 	if len(t.exclude) == 0 {
 		return false, nil
 	}
-	return t.exclude.leaveOut(subject{path: at, onDisk: path.Join(t.top, below), isDir: info != nil && info.IsDir()})
+	return t.exclude.leaveOut(subject{path: at, onDisk: path.Join(filepath.ToSlash(t.top), below), isDir: info != nil && info.IsDir()})
 }
 
 // A diskVisitor is told of one thing in the open folder in, which is to be stored at a path.
@@ -186,10 +190,15 @@ func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) erro
 	mapped := new(mappings)
 	defer mapped.close()
 	return t.walk(func(in *os.Root, info fs.FileInfo, at string) (err error) {
-		e := Entry{Path: at, Perm: info.Mode().Perm(), Modified: info.ModTime()}
+		e := Entry{Path: at, Perm: permOf(info), Modified: info.ModTime()}
 		switch info.Mode().Type() {
 		case 0:
-			err = copyFile(ctx, w, in, info.Name(), &e, mapped)
+			if stamp := w.stamps.file(at, info); stamp != nil {
+				e.Size = info.Size()
+				err = w.addStamped(&e, stamp)
+			} else {
+				err = copyFile(ctx, w, in, info.Name(), &e, mapped)
+			}
 		case fs.ModeDir:
 			e.Kind = Dir
 			err = w.add(&e, nil)
@@ -198,6 +207,7 @@ func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) erro
 			if e.Target, err = in.Readlink(info.Name()); err != nil {
 				return within(in, err)
 			}
+			e.Target = filepath.ToSlash(e.Target)
 			err = w.add(&e, nil)
 		default:
 			if o.Skipped != nil {
@@ -243,9 +253,13 @@ func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *E
 	if err := cmp.Or(refuseToken(name, e.Path), refuseKey(file, e.Path)); err != nil {
 		return err
 	}
-	e.Perm, e.Modified = before.Mode().Perm(), before.ModTime()
+	e.Perm, e.Modified = permOf(before), before.ModTime()
 	if err := w.add(e, file); err != nil {
 		return err
 	}
-	return confirmContent(ctx, file, e, mapped)
+	stampable, err := confirmContent(ctx, file, e, mapped)
+	if stampable {
+		w.stamps.note(stamp{Key: sortKey(e.Path), SHA256: e.SHA256, Chunks: w.cut}, stateOf(before))
+	}
+	return err
 }

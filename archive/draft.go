@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"lanternpost.org/lanternpost/internal/base/system"
 )
 
 // A draft is a file or link that a restore makes under a name of its own, and renames once it is whole.
@@ -40,7 +40,7 @@ func newDraft(root *os.Root, name string) (file *os.File, draft string, err erro
 		if file, err = root.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 			return nil, "", err
 		}
-		busy := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == syscall.EWOULDBLOCK
+		busy := system.TryLock(file.Fd()) == system.ErrHeld
 		if _, err := root.Lstat(draft); !busy && !errors.Is(err, fs.ErrNotExist) {
 			return file, draft, nil
 		}
@@ -121,14 +121,14 @@ func removeIfAbandoned(root *os.Root, draft string) {
 			return
 		}
 		defer file.Close()
-		if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		if system.TryLock(file.Fd()) == nil {
 			root.Remove(draft)
 		}
 	}
 }
 
 // syncFile is replaced by tests.
-var syncFile = (*os.File).Sync
+var syncFile = system.Sync
 
 // syncDir makes the names in an open folder durable, and closes it. Some file systems have no way to, and need none.
 func syncDir(dir *os.File) error {
@@ -144,8 +144,10 @@ func makeTarget(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || dir == "" || dir == "." {
 		return err
 	}
-	above, _ := filepath.Split(strings.TrimRight(dir, "/")) // not cleaned, since ".." may follow a link
-	above = cmp.Or(above, ".")
+	above, _ := filepath.Split(strings.TrimRight(filepath.FromSlash(dir), string(filepath.Separator))) // not cleaned, since ".." may follow a link
+	if above = cmp.Or(above, "."); above == dir {                                                      // a drive that is not there
+		return &fs.PathError{Op: "open", Path: dir, Err: fs.ErrNotExist}
+	}
 	if err := makeTarget(above); err != nil {
 		return err
 	}
@@ -154,28 +156,9 @@ func makeTarget(dir string) error {
 	}
 	parent, err := os.Open(above)
 	if errors.Is(err, fs.ErrPermission) {
-		syscall.Sync() // a folder that cannot be read cannot be synced by itself
-		return nil
+		return system.SyncAll()
 	} else if err != nil {
 		return err
 	}
 	return syncDir(parent)
-}
-
-// setTime sets the time of a file, a folder, or a link itself, unless it is zero or beyond this system's range.
-// [os.Root.Chtimes] would follow a link, and turns a time after 2262 into another.
-func setTime(root *os.Root, name string, t time.Time) error {
-	spec, outOfRange := unix.TimeToTimespec(t)
-	if t.IsZero() || outOfRange != nil {
-		return nil
-	}
-	dir, err := root.Open(path.Dir(name))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if err := unix.UtimesNanoAt(int(dir.Fd()), path.Base(name), []unix.Timespec{spec, spec}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return &fs.PathError{Op: "set the time of", Path: name, Err: err}
-	}
-	return nil
 }

@@ -47,6 +47,8 @@ type Entry struct {
 	content blob
 	offset  int64
 	packed  bool
+
+	undigested bool // it stands for an object, whose parts may have come in any order
 }
 
 // A Digest is a SHA-256 hash.
@@ -112,7 +114,7 @@ func (e Entry) Tag() string {
 func parent(path string) string { return path[:max(strings.LastIndexByte(path, '/'), 0)] }
 
 // hasDigest reports whether e is in a format that keeps a file's SHA-256.
-func (e Entry) hasDigest() bool { return e.packed || e.content.Space != Space{} }
+func (e Entry) hasDigest() bool { return e.packed || e.content.Space != Space{} && !e.undigested }
 
 func (e Entry) errDigest() error {
 	return fmt.Errorf("%w: %w: %q does not have its SHA-256", ErrFormat, proof.ErrContent, e.Path)

@@ -54,12 +54,13 @@ func (list exclusions) leaveOut(s subject) (out bool, _ error) {
 		return true, nil
 	}
 	matches := func(r reading) bool { return r.matches(s) }
+	misspells := func(r reading) bool { return r.misspells(s) }
 	for _, x := range list {
 		if slices.ContainsFunc(x.doubts, matches) {
 			return false, fmt.Errorf("%w: the pattern %q leaves out %q for rsync but not for git, so nothing was added; "+
 				`begin it with "/" to match only from the top, or with "**/" to match at any depth, and put "**" only between slashes`, client.ErrBadInput, x.text, s.path)
 		}
-		if x.first == "" && x.slip == "" && slices.ContainsFunc(x.slips, matches) {
+		if x.first == "" && x.slip == "" && (slices.ContainsFunc(x.slips, matches) || slices.ContainsFunc(x.readings, misspells)) {
 			x.slip = s.path
 		}
 	}

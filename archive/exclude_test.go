@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // excluding adds the folder src, which has these files, from the folder above it. It returns the files that were left out.
@@ -43,6 +44,7 @@ func excluding(t *testing.T, files []string, patterns ...string) (out, unmatched
 }
 
 func TestEveryWayToNameAFolderLeavesItOut(t *testing.T) {
+	slow.EvenIfShort(t)
 	files := []string{"private/diary", "private/deep/er", "open", "privateer"}
 	for _, pattern := range []string{
 		"private", "private/", "/private", "/private/", "./private", "./private/", "private//", "private/*", "private/**", "private/***", "**/private", "**/private/**",
@@ -57,6 +59,7 @@ func TestEveryWayToNameAFolderLeavesItOut(t *testing.T) {
 }
 
 func TestPatternsAreThoseOfGitAndRsync(t *testing.T) {
+	slow.EvenIfShort(t)
 	for _, c := range []struct{ pattern, out, kept string }{
 		{"**/*.key", "x.key|a/x.key|a/b/x.key|a/.key", "k.txt"},
 		{"**.key", "x.key|a/b/x.key", "k.txt"},
@@ -160,8 +163,22 @@ func TestAPathFromAboveIsNotPassedOverInsideTheFolder(t *testing.T) {
 }
 
 func TestAPatternThatMatchesNothingIsNamed(t *testing.T) {
-	_, unmatched, err := excluding(t, []string{"private/diary", "x.key"}, "privte", "*.{key,pem}", "x.*", "/elsewhere/private")
-	if want := []string{"privte", "*.pem", "/elsewhere/private"}; err != nil || !slices.Equal(unmatched, want) {
+	_, unmatched, err := excluding(t, []string{"private/diary", "x.key"}, "secret", "*.{key,pem}", "x.*", "/elsewhere/private")
+	if want := []string{"secret", "*.pem", "/elsewhere/private"}; err != nil || !slices.Equal(unmatched, want) {
 		t.Errorf("%q are named, %v; want %q", unmatched, err, want)
+	}
+}
+
+func TestAMistypedPatternPublishesNothing(t *testing.T) {
+	files := []string{"private/diary", "donors.csv", "id.key", "main.c", "scan1.tiff"}
+	for _, pattern := range []string{"privte", "privaet/", "Privat", "src/privtae", "/prvate", "**/privatte", "*.kye", "**/*.kye", "donors", "donor.csv"} {
+		if _, _, err := excluding(t, files, pattern); !errors.Is(err, client.ErrBadInput) {
+			t.Errorf("%q gives %v", pattern, err)
+		}
+	}
+	for _, pattern := range []string{"*.tmp", "*.o", ".git", "node_modules", "scan2.tiff", "main/"} {
+		if out, unmatched, err := excluding(t, files, pattern); err != nil || len(out) > 0 || len(unmatched) != 1 {
+			t.Errorf("%q leaves out %q, is reported as %q, and gives %v", pattern, out, unmatched, err)
+		}
 	}
 }

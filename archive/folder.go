@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type Manifest struct {
 	space Space // where the next version's chunks go
 	root  *page // nil in the first format
 	top   blob  // the top listing, in the first format
+
+	isObject bool // see parseRoot
 }
 
 func (m *Manifest) Code(c *codec.Coder) {
@@ -74,7 +77,7 @@ func (m *Manifest) encode() []byte { return manifestFormat.Encode(m) }
 // ParseManifest reads the bytes of a block as a manifest, or returns ErrFormat.
 func ParseManifest(data []byte) (m Manifest, err error) {
 	switch {
-	case isNewerManifest(data):
+	case isNewer(manifestFormat, data):
 		return m, fmt.Errorf("%w (format version %d)", ErrNewerFormat, data[len(manifestFormat.Magic)])
 	case len(data) > maxManifestBytes:
 		err = errors.New("too long for a manifest")
@@ -93,10 +96,10 @@ func ParseManifest(data []byte) (m Manifest, err error) {
 	return m, nil
 }
 
-// isNewerManifest takes only the bytes below a tab for versions, so that no text which begins with the same letters is mistaken for one.
-func isNewerManifest(data []byte) bool {
-	rest, ok := bytes.CutPrefix(data, []byte(manifestFormat.Magic))
-	return ok && len(rest) > 0 && rest[0] > manifestFormat.Version && rest[0] < '\t'
+// isNewer takes only the bytes below a tab for versions, so that no text which begins with the same letters is mistaken for one.
+func isNewer(format codec.Format, data []byte) bool {
+	rest, ok := bytes.CutPrefix(data, []byte(format.Magic))
+	return ok && len(rest) > 0 && rest[0] > format.Version && rest[0] < '\t'
 }
 
 // A Folder is a manifest as the network holds it.
@@ -106,9 +109,8 @@ type Folder struct {
 	Block *client.Block // the manifest's revision and proof
 
 	// These are set only by Add. Unlisted says why the name could not be entered in the list of folders, though the
-	// folder is saved; the next Add of it tries again. ListGap means that the list may have lost other names.
+	// folder is saved; the next Add of it tries again.
 	Unlisted error
-	ListGap  bool
 	Replaced Predecessor // zero if Add had nothing to write
 	// TitleUnsure means that Add was given no title and could not read the newest revision's, so Title is an older one's, or empty.
 	TitleUnsure bool
@@ -150,7 +152,26 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 	return f, a.heed(f.Block.Caveat(o))
 }
 
+// OpenPath is Open for FOLDER/PATH. A folder's name may have slashes in it too, so it takes the longest that is one, and returns the rest.
+func (a *Archive) OpenPath(ctx context.Context, whole string, o client.GetOptions) (_ *Folder, path string, first error) {
+	for end := len(whole); ; {
+		f, err := a.Open(ctx, whole[:end], o)
+		isNoFolder := errors.Is(err, client.ErrAbsent) || errors.Is(err, client.ErrBadInput) || errors.Is(err, ErrFormat) && !errors.Is(err, ErrNewerFormat)
+		if !isNoFolder || errors.Is(err, client.ErrRefused) {
+			return f, strings.TrimLeft(whole[end:], "/"), err
+		}
+		first = cmp.Or(first, err)
+		if end = strings.LastIndexByte(whole[:end], '/'); end <= 0 {
+			return nil, "", first
+		}
+	}
+}
+
 func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {
+	return a.openAs(ctx, name, o, ParseManifest)
+}
+
+func (a *Archive) openAs(ctx context.Context, name string, o client.GetOptions, parse func([]byte) (Manifest, error)) (*Folder, error) {
 	started := time.Now()
 	block, err := a.get(ctx, a.blocks, name, o)
 	if err != nil {
@@ -158,7 +179,7 @@ func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*
 	}
 	a.reads.note(started)
 	f := &Folder{Name: name, Block: block, archive: a, pinned: !o.Revision.IsZero()}
-	switch f.Manifest, err = ParseManifest(block.Data); {
+	switch f.Manifest, err = parse(block.Data); {
 	case err == nil:
 		return f, nil
 	case f.pinned || confirmed(block):
@@ -170,7 +191,7 @@ func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*
 // source returns the network as a source of chunks. What it has fetched ahead goes on until ctx ends.
 func (f *Folder) source(ctx context.Context) source {
 	return source{
-		fetch: func(b blob) ([]byte, error) { return f.archive.Chunk(ctx, b.ChunkID) },
+		fetch: func(b blob) ([]byte, error) { return f.archive.namedChunk(ctx, b.ChunkID) },
 		ahead: chunksAhead, cached: f.archive.Cache != nil,
 	}
 }
@@ -195,7 +216,15 @@ func (f *Folder) List(ctx context.Context, dir Entry) iter.Seq2[Entry, error] {
 
 // Walk visits every entry, each folder before its contents.
 func (f *Folder) Walk(ctx context.Context, visit func(Entry) error) error {
-	return f.walk(ctx, walk{source: f.source(ctx), visit: visit}, f.Top())
+	return f.WalkFrom(ctx, f.Top(), visit)
+}
+
+// WalkFrom is Walk for what is below one folder. If the entry is no folder, it visits only that.
+func (f *Folder) WalkFrom(ctx context.Context, from Entry, visit func(Entry) error) error {
+	if from.Kind != Dir {
+		return visit(from)
+	}
+	return f.walk(ctx, walk{source: f.source(ctx), visit: visit}, from)
 }
 
 func (f *Folder) walk(ctx context.Context, w walk, dir Entry) error {

@@ -91,7 +91,7 @@ func (a *Archive) Folders(ctx context.Context) (folders []*Folder, doubtful bool
 
 // list also gives each folder to found, one at a time and in any order.
 func (a *Archive) list(ctx context.Context, strict bool, found func(*Folder)) (*List, error) {
-	c, err := a.readCatalogue(ctx, strict)
+	c, err := a.catalogue(ctx, "")
 	if err != nil {
 		return nil, err
 	}

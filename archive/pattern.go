@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -94,6 +95,7 @@ type patternReader struct {
 
 func (p patternReader) read(patterns []string) (list exclusions, _ error) {
 	for _, pattern := range patterns {
+		pattern = filepath.ToSlash(pattern) // on Windows a backslash ends a folder's name, and escapes nothing
 		texts := expandBraces(pattern)
 		if strings.TrimSpace(pattern) == "" {
 			return nil, fmt.Errorf("%w: a pattern to exclude is empty", client.ErrBadInput)
@@ -192,26 +194,32 @@ func (p patternReader) origin(text string) (from, rest string) {
 	first, rest, _ := strings.Cut(text, "/")
 	name, tilde := strings.CutPrefix(first, "~")
 	switch {
-	case first == "":
-		return "/", rest
+	case first == "" || filepath.IsAbs(text):
+		return p.fromRoot(text)
 	case !tilde:
 	case name == "":
 		if home, err := os.UserHomeDir(); err == nil {
-			return "/", home + "/" + rest
+			return p.fromRoot(home + "/" + rest)
 		}
 	default:
 		if other, err := user.Lookup(name); err == nil {
-			return "/", other.HomeDir + "/" + rest
+			return p.fromRoot(other.HomeDir + "/" + rest)
 		}
 	}
 	return p.working, text
+}
+
+// fromRoot is origin for an absolute path. On Windows each drive has a root.
+func (p patternReader) fromRoot(text string) (root, rest string) {
+	drive := filepath.VolumeName(text)
+	return cmp.Or(drive, filepath.VolumeName(p.working)) + "/", strings.TrimPrefix(filepath.ToSlash(text[len(drive):]), "/")
 }
 
 // has reports whether a path with no link in it is the tree's folder, or lies below it.
 func (p patternReader) has(at string) bool { return isWithin(at, p.top) }
 
 func isWithin(at, dir string) bool {
-	return strings.HasPrefix(at+"/", strings.TrimSuffix(dir, "/")+"/")
+	return strings.HasPrefix(filepath.ToSlash(at)+"/", strings.TrimSuffix(filepath.ToSlash(dir), "/")+"/")
 }
 
 // follow goes from a folder along names for as long as they exist, and returns where that leads and the names that are left.
@@ -229,6 +237,9 @@ func (p patternReader) follow(from string, names []string) (at string, left []st
 	return at, names
 }
 
+// globOf returns the glob that matches just one path on this disk.
+func globOf(at string) string { return escapeAll.Replace(filepath.ToSlash(at)) }
+
 func namesIn(text string) []string {
 	return strings.FieldsFunc(text, func(c rune) bool { return c == '/' })
 }
@@ -239,17 +250,17 @@ func (p patternReader) asPath(from, text string, spell func(string) string) (rea
 	names, slash := namesIn(text), strings.HasSuffix(text, "/")
 	at, left := p.follow(from, names)
 	if len(left) > 0 {
-		return newReading(path.Join(escapeAll.Replace(at), spell(path.Join(left...))), onDisk, slash)
+		return newReading(path.Join(globOf(at), spell(path.Join(left...))), onDisk, slash)
 	} else if len(names) == 0 {
 		return nil
 	}
 	in, _ := p.follow(from, names[:len(names)-1])
 	if named := filepath.Join(in, names[len(names)-1]); named != at && p.has(named) {
-		if readings = newReading(escapeAll.Replace(named), onDisk, false); !slash {
+		if readings = newReading(globOf(named), onDisk, false); !slash {
 			return readings
 		}
 	}
-	return append(readings, newReading(escapeAll.Replace(at), onDisk, slash)...)
+	return append(readings, newReading(globOf(at), onDisk, slash)...)
 }
 
 // rsyncReadings returns where rsync goes further than git: it matches a pattern with a slash

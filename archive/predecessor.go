@@ -22,21 +22,54 @@ type Predecessor struct {
 
 // PutBlock runs write, which saves one revision under name, unless the name holds a folder: that is [ErrWouldReplace].
 // It returns what the write has replaced, which can still be a folder if the cohort could not confirm what it had.
-func (a *Archive) PutBlock(ctx context.Context, name string, write func() (*client.Block, error)) (*client.Block, Predecessor, error) {
-	old, sure, err := a.CheckNoFolder(ctx, name)
-	if err != nil {
-		return nil, old, err
-	}
-	saved, err := write()
+func (a *Archive) PutBlock(ctx context.Context, name string, write GuardedWrite) (*client.Block, Predecessor, error) {
+	saved, old, sure, err := a.guard(ctx, name, write)
 	if err == nil && !sure {
 		old = a.newestOf(ctx, name, earlierThan(saved))
 	}
 	return saved, old, err
 }
 
-// CheckNoFolder returns what a name holds and whether its cohort confirms that, or [ErrWouldReplace] if it is a folder.
+// A GuardedWrite saves one revision, and passes approve on as [client.PutOptions.Approve].
+type GuardedWrite func(approve func() error) (*client.Block, error)
+
+// UnlessFolder is PutBlock for a caller that has no use for what was replaced.
+func (a *Archive) UnlessFolder(ctx context.Context, name string, write GuardedWrite) (*client.Block, error) {
+	saved, _, _, err := a.guard(ctx, name, write)
+	return saved, err
+}
+
+// guard reads a name while the write asks for its permit or sends its bytes. The write signs nothing until that read is over.
+func (a *Archive) guard(ctx context.Context, name string, write GuardedWrite) (saved *client.Block, old Predecessor, sure bool, err error) {
+	var objection error
+	looked := make(chan struct{})
+	go func() {
+		defer close(looked)
+		old, sure, objection = a.checkNoFolder(ctx, name)
+	}()
+	saved, err = write(func() error {
+		select {
+		case <-looked:
+			return objection
+		case <-time.After(cmp.Or(a.timeout, client.DefaultTimeout) / 10):
+			return errSlowLook
+		}
+	})
+	switch <-looked; {
+	case objection != nil:
+		err = objection
+	case errors.Is(err, errSlowLook):
+		saved, err = write(func() error { return nil })
+	}
+	return saved, old, sure, err
+}
+
+// errSlowLook ends a write whose time the read would use up. It is made again afterwards.
+var errSlowLook = errors.New("the name is still being read")
+
+// checkNoFolder returns what a name holds and whether its cohort confirms that, or [ErrWouldReplace] if it is a folder.
 // It takes one round trip, unless the member that is asked for the bytes of a small block fails to send them.
-func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecessor, sure bool, _ error) {
+func (a *Archive) checkNoFolder(ctx context.Context, name string) (old Predecessor, sure bool, _ error) {
 	// It goes without floors, since writing a block again is the way on for a client whose floor is above what is left.
 	seen, err := a.peek(ctx, name)
 	if err == nil && !confirmed(seen) && !seen.Gap {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // stir makes random changes below dir. Its few names collide, so that a path is often of another kind than before.
@@ -92,6 +93,7 @@ func (m *memory) loseFrail() {
 
 // Whatever fails on the way, an add that succeeds is listed and comes back whole, also over other files. A restore touches nothing outside its target.
 func TestRandomTreesComeBackThroughRandomFailures(t *testing.T) {
+	slow.EvenIfShort(t)
 	defer func(real func(*os.File) error) { syncFile = real }(syncFile)
 	syncFile = func(*os.File) error { return nil }
 	for seed := range uint64(10) {

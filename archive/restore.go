@@ -128,7 +128,7 @@ func (r *restorer) finishDirs() error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(setTime(r.root, path, d.modified), dir.Chmod(d.perm), syncDir(dir)); err != nil {
+		if err := errors.Join(setTime(r.root, path, d.modified), setDirPerm(dir, d.perm), syncDir(dir)); err != nil {
 			return err
 		}
 	}
@@ -298,8 +298,11 @@ func (r *restorer) claim(e Entry) (added [][8]byte, _ error) {
 	return added, nil
 }
 
-// checkName refuses a path whose last name the disk may read as empty. Such an entry would spoil its whole folder.
+// checkName refuses a path whose last name the disk may read as another, or as empty, which would spoil its whole folder.
 func (r *restorer) checkName(path string) error {
+	if !canSpell(path[strings.LastIndex(path, "/")+1:]) {
+		return fmt.Errorf("restore %q: %w", path, errUnfit)
+	}
 	if decoded := decodeLoosely(path); decoded != path && (decoded == "" || strings.HasSuffix(decoded, "/")) {
 		if same, _ := ignoresCase(r.root, path); same {
 			return fmt.Errorf("restore %q: %w", path, errUnfit)
@@ -516,7 +519,7 @@ func (r *restorer) sweep(dir string) {
 // install moves a draft to its real name, unless making it has failed.
 func (r *restorer) install(draft, name string, err error) error {
 	if err == nil {
-		if err = r.unlessAlias(name, func() error { return r.root.Rename(draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
+		if err = r.unlessAlias(name, func() error { return replace(r.root, draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
 			err = errInTheWay // a folder, which may hold things that we do not have
 		} else if err != nil && r.has(draft) { // or else somebody has removed it, which is not the disk's doing
 			err = unfitIf(err, nameRefusals...)
@@ -600,7 +603,7 @@ func (r *restorer) fill(out *os.File, draft string, e Entry, from source) error 
 // to one elsewhere, so they cannot be set in place.
 func (r *restorer) alreadyThere(ctx context.Context, e Entry) bool {
 	info, err := r.root.Lstat(e.Path)
-	if err != nil || info.Mode() != e.Perm || info.ModTime().Unix() != e.Modified.Unix() {
+	if err != nil || !hasPerm(info, e.Perm) || info.ModTime().Unix() != e.Modified.Unix() {
 		return false
 	}
 	file, err := r.root.Open(e.Path)

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -38,6 +39,7 @@ func (c withdrawn) Get(ctx context.Context, name string, o client.GetOptions) (*
 
 // "If some chunks cannot be had, restore brings back the rest." That holds for a folder that was deleted by mistake too.
 func TestAnOldRevisionOfADeletedFolderIsRestoredAroundALostChunk(t *testing.T) {
+	slow.EvenIfShort(t)
 	a, m := newArchive()
 	dir, out := t.TempDir(), t.TempDir()
 	const files = 400

@@ -112,6 +112,10 @@ func open(dir string, cacheBytes int, timeout time.Duration) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	inherited, grant, err := home.Collection(dir)
+	if err != nil {
+		return nil, err
+	}
 	f, err := home.OpenFloors(dir, timeout)
 	if err != nil {
 		return nil, err
@@ -125,6 +129,9 @@ func open(dir string, cacheBytes int, timeout time.Duration) (*Client, error) {
 		return nil, errors.Join(err, n.Close(), f.Close())
 	}
 	c := n.Client(writer, f)
+	if grant != nil {
+		c.collection, c.grant = inherited, grant
+	}
 	c.close = func() error {
 		var err error
 		if g := n.Genesis(); len(g.Successions) > len(genesis.Successions) {
@@ -149,6 +156,14 @@ func (c *Client) Network() *Network { return c.network }
 
 // Collection returns the collection that c reads and writes.
 func (c *Client) Collection() proof.Key { return c.collection }
+
+// Key returns the key that the client signs with, or zero if it has none.
+func (c *Client) Key() (key proof.Key) {
+	if !c.writer.IsZero() {
+		key = c.writer.Key()
+	}
+	return key
+}
 
 // In returns a client like c, with the same floors, for another collection.
 func (c *Client) In(collection proof.Key) *Client {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/retention"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -32,6 +33,12 @@ type GetOptions struct {
 	// It saves the wait for a quorum, a gain that was not measured by itself. It is off because it may return an old revision of a
 	// block that does change. Set it for content that is checked by its hash, as a folder's chunks are. See journal/archive.md.
 	AnyHolder bool
+	// Hidden lets Revision be one that an order to prune hides. It gains no speed. It is off because the owner has asked for that revision
+	// to go. Set it to see what a cancel would bring back, or for content that something else still names. See journal/retention.md.
+	Hidden bool
+	// WithDeleted returns a tombstone as any other revision. That saves a call of Log where a write is to follow it.
+	// It is off because a deleted block is absent. See journal/s3.md.
+	WithDeleted bool
 
 	// Progress, if set, is told about how many more bytes have come while a slow read runs. It must not block.
 	Progress func(bytes int)
@@ -75,6 +82,14 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	if err != nil {
 		return nil, err
 	}
+	if reading.MayBeHidden && !o.Hidden {
+		log, _, err := c.network.quorum.Log(renewableLink{link, call}, id, proof.Revision{})
+		if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
+			return nil, err
+		} else if retention.HiddenBelow(retention.Standing(log)).After(o.Revision) {
+			return nil, ErrNoRevision
+		}
+	}
 	size = len(reading.Bytes)
 	block := newBlock(reading.Verified)
 	block.Data, block.Fresh, block.Forked, block.Kept = reading.Bytes, reading.Fresh, reading.Forked, reading.Kept
@@ -82,7 +97,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	if newest && (read.Have == nil || block.Proof != &read.Have.Proof) {
 		c.network.memory.keep(id, block)
 	}
-	if reading.Unfinished() {
+	if reading.Unfinished() && !reading.MayBeHidden {
 		c.network.linger(link, reading.Repair)
 	}
 	if block.Revision.After(floor) {
@@ -94,6 +109,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 		return nil, err
 	}
 	switch {
+	case o.WithDeleted:
 	case block.Deleted && (reading.Settled || !o.Revision.IsZero()):
 		return nil, reading.Qualify(fmt.Errorf("%w: %w at revision %v", ErrAbsent, ErrDeleted, block.Revision))
 	case block.Deleted:
@@ -117,6 +133,8 @@ type LogOptions struct {
 	// Long, if set, is called once a history has turned out to be longer than a page, and before more of it
 	// is fetched. It may wait for memory, but must return when ctx ends, which it does after a while without progress.
 	Long func(ctx context.Context)
+	// Hidden lists the revisions that an order to prune hides, too. See [GetOptions.Hidden].
+	Hidden bool
 }
 
 // A pagingLink is renewed for each page that more will follow.
@@ -133,27 +151,44 @@ func (l pagingLink) Renew() {
 // LogWith is [Client.Log] with options.
 func (c *Client) LogWith(ctx context.Context, name string, o LogOptions) (_ []*Block, err error) {
 	defer annotate(&err, "log", name)
+	proofs, gap, err := c.proofs(ctx, name, o)
+	if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
+		return nil, err
+	}
+	id, log := proofs[0].Ref().Block, newLog(proofs, gap, err == nil)
+	if err := errors.Join(c.floors.Raise(id, log[0].Revision), c.noteOrders(id, log...)); err != nil {
+		return nil, err
+	}
+	if hidden := retention.HiddenBelow(retention.Standing(proofs)); !hidden.IsZero() && !o.Hidden {
+		if !gap.Hides(hidden) {
+			gap = proof.Gap{}
+		}
+		log = newLog(slices.DeleteFunc(proofs, func(v proof.Verified) bool { return hidden.After(v.Revision()) }), gap, err == nil)
+	}
+	return log, c.Heed(LogCaveat(log))
+}
+
+// proofs returns what [quorum.Client.Log] does.
+func (c *Client) proofs(ctx context.Context, name string, o LogOptions) (_ []proof.Verified, _ proof.Gap, err error) {
 	id, floor, err := c.resolve(name)
 	if err != nil {
-		return nil, err
+		return nil, proof.Gap{}, err
 	}
 	call := c.network.newCall(ctx)
 	defer call.end(0, nil)
-	defer c.network.diagnose(ctx, &id)(&err)
+	explain := c.network.diagnose(ctx, &id)
 	long := sync.OnceFunc(func() {
 		if o.Long != nil {
 			o.Long(call.ctx)
 		}
 	})
 	proofs, gap, err := c.network.quorum.Log(pagingLink{renewableLink{call.link, call}, long}, id, floor)
-	if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
-		return nil, err
+	if !errors.Is(err, quorum.ErrUnconfirmed) {
+		explain(&err)
+	} else {
+		explain(new(error))
 	}
-	log := newLog(proofs, gap, err == nil)
-	if err := errors.Join(c.floors.Raise(id, log[0].Revision), c.noteOrders(id, log...)); err != nil {
-		return nil, err
-	}
-	return log, c.Heed(LogCaveat(log))
+	return proofs, gap, err
 }
 
 // newLog gives a list its caveats. A gap may have taken every revision from before it, so what is listed

@@ -36,6 +36,8 @@ type Config struct {
 	// it needs a path; [Open] gives it one in the home. Set it in a program that dials for itself and is run again and again. See
 	// journal/routes.md, which covers the search and not this field.
 	RouteCache string
+	// PassFile, if set, keeps the pass there instead, with or without a RouteCache. The lab sets it for readers that must keep no routes.
+	PassFile string
 	// CacheBytes, if set, is memory for blocks read lately. Reading one again then
 	// takes only the cohort's word that it is still the newest. It is for gateways.
 	// Readers then share a block's Data and Proof, and must not change them.
@@ -70,6 +72,7 @@ type Network struct {
 	lingering  chan struct{}
 	tasks      sync.WaitGroup
 	renewing   sync.WaitGroup
+	holding    sync.Once
 }
 
 // Dial prepares to use a network. It connects to nobody until a call needs it.
@@ -78,7 +81,7 @@ func Dial(c Config) (*Network, error) {
 	n := &Network{
 		config:    c,
 		verifier:  proof.NewVerifier(c.Genesis, provenMemory),
-		bearer:    loadBearer(c.RouteCache),
+		bearer:    loadBearer(c),
 		memory:    newMemory(c.CacheBytes, c.Genesis.Timing.Stamp.Std()),
 		probes:    probes{recent: make(map[proof.Hash]*probe)},
 		reads:     flow.NewLimit(flow.ReadLimit),
@@ -153,7 +156,7 @@ func (n *Network) saveRoutes() {
 
 // linger runs the tail of a call after the caller has its answer. When too many
 // are running it does not: background repair will get there.
-func (n *Network) linger(link *rpc.Line, tail func()) {
+func (n *Network) linger(link *rpc.Line, tail func()) (started bool) {
 	select {
 	case n.lingering <- struct{}{}:
 		link.Outlive(n.background)
@@ -161,7 +164,9 @@ func (n *Network) linger(link *rpc.Line, tail func()) {
 			tail()
 			<-n.lingering
 		})
+		return true
 	default:
+		return false
 	}
 }
 

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
@@ -21,14 +21,27 @@ type PutOptions struct {
 	// are off because only the caller knows what it expects, and a conditional write can be refused where a plain one is not:
 	// during a gap, or after a revocation has cut a write short. Set one when writers may race and no update may be lost. See
 	// journal/gaps.md and journal/revocation.md.
-	IfRevision proof.Revision // only if this is the newest revision
-	IfAbsent   bool           // only if the block has no revision, or is deleted
+	IfRevision  proof.Revision // only if this is the newest revision
+	IfAbsent    bool           // only if the block has no revision, or is deleted
+	IfUnwritten bool           // only if it has no revision, not even a tombstone
 
-	ifUnwritten bool // with IfAbsent, not if it is deleted
+	// PruneThrough makes the write an order to prune too, for a revision that this client has seen and all before it, if its key may prune.
+	// That saves the read and the write of [Client.Prune]. It is zero by default, so that history is kept. See journal/s3.md.
+	PruneThrough proof.Revision
 
 	// Progress, if set, is told about how many more bytes of the data have reached
 	// the cohort while a slow write runs. It must not block.
 	Progress func(bytes int)
+
+	// Bulk says that the write is one of very many, whose total time matters more than that of each. The writer is then
+	// slower to conclude that its line has room for a copy to every member. It is off because a burst of single writes
+	// would be relayed needlessly. Set it when storing a large file, as package archive does. See journal/whole-copies.md.
+	Bulk bool
+
+	// Approve, if set, is called at most once: when the cohort has been found and the data are on their way, but before
+	// the write can take effect. It may block. If it returns an error, the write fails with that and ErrRefused.
+	// So a caller can make a check of its own beside the first round trips of a write.
+	Approve func() error
 }
 
 // Put saves data as the newest revision of a block, and returns its proof.
@@ -40,89 +53,11 @@ func (c *Client) Put(ctx context.Context, name string, data []byte, o PutOptions
 	return c.write(ctx, name, proof.Change{}, data, o)
 }
 
-// Delete saves a tombstone as the newest revision. Older ones stay until they are pruned.
+// Delete saves a tombstone as the newest revision. Older ones stay until they are pruned,
+// or until [Client.Reclaim] finds that the block has been deleted for the collection's retention.
 func (c *Client) Delete(ctx context.Context, name string, o PutOptions) (_ *Block, err error) {
 	defer annotate(&err, "delete", name)
 	return c.write(ctx, name, proof.Change{Deleted: true}, nil, o)
-}
-
-// Prune orders every holder to drop, for good, the revisions older than keepFrom.
-// The order is a new revision with the content of the newest. Only the owner may give it.
-func (c *Client) Prune(ctx context.Context, name string, keepFrom proof.Revision) (_ *Block, err error) {
-	defer annotate(&err, "prune", name)
-	id, floor, err := c.resolve(name)
-	if err != nil {
-		return nil, err
-	}
-	if !c.isOwner() {
-		return nil, fmt.Errorf("%w: only the collection's owner may prune", ErrForbidden)
-	}
-	link, cancel := c.network.link(ctx)
-	defer cancel()
-	explain := c.network.diagnose(ctx, &id)
-	newest, err := c.network.quorum.Read(link, quorum.Read{Block: id, Floor: floor, Strict: true})
-	explain(&err)
-	if err != nil {
-		return nil, err
-	}
-	if keepFrom.IsZero() || keepFrom.After(newest.Revision()) {
-		return nil, fmt.Errorf("%w: keep from %v, but the newest revision is %v", ErrBadInput, keepFrom, newest.Revision())
-	}
-	order := proof.Change{Deleted: newest.Proof().Proposal.Deleted, KeepFrom: keepFrom}
-	saved, err := c.write(ctx, name, order, newest.Bytes, PutOptions{IfRevision: newest.Revision()})
-	if errors.Is(err, ErrConflict) {
-		saved, err = c.rivalOrder(ctx, name, keepFrom, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := c.noteOrders(id, saved); err != nil {
-		return nil, fmt.Errorf("%w: the order is saved as revision %v, but this client could not note that: %w", ErrUnknown, saved.Revision, err)
-	}
-	return saved, nil
-}
-
-// noteOrders remembers how far a block has been pruned, if any of these revisions is an order to prune.
-func (c *Client) noteOrders(block proof.BlockID, revisions ...*Block) error {
-	for _, b := range revisions {
-		if !isOrder(b) {
-			continue
-		}
-		if err := c.floors.Raise(pruneFloor(block), b.Proof.Proposal.KeepFrom); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// pruneFloor returns the id whose floor is the revision below which this client knows a block to be pruned. No block has that id.
-func pruneFloor(block proof.BlockID) proof.BlockID {
-	return proof.BlockID(proof.Digest("lanternpost/kept-from", &block))
-}
-
-func (c *Client) isOwner() bool { return !c.writer.IsZero() && c.writer.Key() == c.collection }
-
-// rivalOrder looks at what a prune has conflicted with. That is often an earlier order which was cut short, and which
-// the prune itself has just finished. It returns that order if it has done the same, and otherwise the conflict.
-func (c *Client) rivalOrder(ctx context.Context, name string, keepFrom proof.Revision, conflict error) (*Block, error) {
-	log, err := c.AllowCaveats().Log(ctx, name)
-	if err != nil {
-		return nil, fmt.Errorf("%w; if the rival is an earlier order to prune, it has dropped revisions, which the log will show", conflict)
-	}
-	var order *Block
-	var kept proof.Revision
-	for _, b := range log {
-		if from := b.Proof.Proposal.KeepFrom; from.After(kept) {
-			order, kept = b, from
-		}
-	}
-	switch {
-	case order == nil:
-		return nil, conflict
-	case kept != keepFrom:
-		return nil, fmt.Errorf("%w; the order in revision %v has dropped the revisions before %v", conflict, order.Revision, kept)
-	}
-	return order, nil
 }
 
 func (c *Client) write(ctx context.Context, name string, change proof.Change, data []byte, o PutOptions) (_ *Block, err error) {
@@ -130,14 +65,13 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if err != nil {
 		return nil, err
 	}
-	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.ifUnwritten}
-	switch {
+	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.IfUnwritten}
+	o.IfAbsent = o.IfAbsent || o.IfUnwritten
+	var allowed bool
+	switch w.Grant, allowed = c.authority(); {
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)
-	case c.isOwner():
-	case !c.writer.IsZero() && c.grant != nil && c.grant.Writer == c.writer.Key():
-		w.Grant = c.grant
-	default:
+	case !allowed:
 		return nil, fmt.Errorf("%w: this key neither owns collection %s nor has its owner's grant", ErrForbidden, c.collection.Short())
 	}
 	call, copies := c.network.newCall(ctx), c.network.config.Genesis.CohortSize
@@ -148,7 +82,10 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	}
 	var sent func(int)
 	if o.Progress != nil {
-		sent = func(bytes int) { o.Progress(bytes / copies) }
+		var sharing atomic.Int64 // the copies among which the bytes that move are shared
+		sharing.Store(int64(copies))
+		w.Progress.Direct = func() { sharing.Store(int64(c.network.config.Genesis.CohortSize)) }
+		sent = func(bytes int) { o.Progress(bytes / int(sharing.Load())) }
 	}
 	if err := call.await(c.network.writes, cost+copies*len(data), sent); err != nil {
 		return nil, err
@@ -160,28 +97,46 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		rand.Read(change.ID[:])
 	}
 	change.Size, change.Content, change.Parent = uint32(len(data)), proof.ContentRoot(w.Bytes), floor
+	if !o.PruneThrough.IsZero() && !o.PruneThrough.After(floor) && c.mayPrune() {
+		change.HideBelow = o.PruneThrough.Next()
+	}
 	change.Conditional = o.IfAbsent || !o.IfRevision.IsZero()
 	if change.Conditional {
 		change.Parent = o.IfRevision
 	}
-	w.Change, w.Patient = change, call.patient()
+	w.Change, w.Patient, w.Bulk = change, call.patient(), o.Bulk
+	var disapproval error
+	if o.Approve != nil {
+		w.Approve = func() bool {
+			defer call.renew()
+			disapproval = o.Approve()
+			return disapproval == nil
+		}
+	}
 	w.Progress.Sent = func() { call.limit.Sent(time.Now(), call.turn) }
 	w.Progress.Moved = func(since time.Time) { call.progress(since, 0) }
 
 	link, finish := call.link, func() {}
 	w.Linger = func(work func()) { finish = work }
-	defer c.network.diagnose(ctx, &id)(&err)
+	explain := c.network.diagnose(ctx, &id)
 	saved, err := c.network.quorum.Write(link, w)
+	if disapproval != nil {
+		explain(new(error)) // the network is not at fault
+		return nil, fmt.Errorf("%w: %w", ErrRefused, disapproval)
+	}
+	defer explain(&err)
 	if c.network.noteWrite(ctx, err); err != nil {
 		return nil, err
 	}
-	if call.lacksAnswers() {
-		c.network.linger(link, func() {
-			finish()
-			if drain(link); call.lacksAnswers() {
-				c.network.quorum.SeekMissing(link, id)
-			}
-		})
+	lingers := call.lacksAnswers() && c.network.linger(link, func() {
+		finish()
+		if drain(link); call.lacksAnswers() {
+			c.network.quorum.SeekMissing(link, id)
+		}
+	})
+	if !lingers {
+		call.cancel(nil)
+		finish()
 	}
 	if err := c.floors.Raise(id, saved.Revision()); err != nil {
 		return nil, fmt.Errorf("%w: revision %v is saved, but its floor is not: %w", ErrUnknown, saved.Revision(), err)

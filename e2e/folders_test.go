@@ -34,6 +34,7 @@ func (f *raisedFloors) Raise(block proof.BlockID, revision proof.Revision) error
 }
 
 func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(14)
 	p.SeatsPerPeer = 8
 	p.Timing.Silence, p.Timing.Outage = never, never
@@ -77,8 +78,8 @@ func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
 			t.Errorf("file %s came back wrong: %v", name, err)
 		}
 	}
-	if got := len(maps.Collect(raised.blocks.Range)); got != 2 {
-		t.Errorf("%d blocks have floors, and only the manifest and the list of folders should", got)
+	if got := len(maps.Collect(raised.blocks.Range)); got != 1 {
+		t.Errorf("%d blocks have floors, and only the manifest should", got)
 	}
 }
 
@@ -157,6 +158,7 @@ func TestANewFolderIsAddedWhileTheListsCohortLooksForThreeMembers(t *testing.T) 
 }
 
 func TestAPeekBringsASmallBlockWithItsProof(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	saved := n.save("atlas", "final")
 	n.awaitCopies(saved.Proof)
@@ -173,6 +175,7 @@ func TestAPeekBringsASmallBlockWithItsProof(t *testing.T) {
 }
 
 func TestOfWritersWhoAddAtOnceOnlyOneSucceeds(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	for round := range 3 {
 		var reading, adding sync.WaitGroup

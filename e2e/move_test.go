@@ -49,14 +49,14 @@ func (n *network) withOneLiar(lie func(request, truth wire.Message) wire.Message
 }
 
 // moveAll does what "lanternpost move" does.
-func (n *network) moveAll(old *client.Network, to *client.Client) (written int, err error) {
+func (n *network) moveAll(old *client.Network, to *client.Client, journal ...client.Copy) (written int, err error) {
 	salvage, err := old.Salvage(n.t.Context(), n.Owner.Key())
 	if err != nil {
 		return 0, err
 	}
 	for _, history := range salvage.Blocks {
-		count, failure := to.Move(n.t.Context(), old, history)
-		written, err = written+count, errors.Join(err, failure)
+		imported, failure := to.Import(n.t.Context(), client.Source{History: history, Bytes: old.Content, Journal: journal}, client.MoveOptions{})
+		written, err = written+imported.Written, errors.Join(err, failure)
 	}
 	return written, err
 }
@@ -413,11 +413,12 @@ func TestAMoveDoesNotTakeItsOwnUnfinishedWorkForTheOwners(t *testing.T) {
 	defer old.Close()
 	salvage, err := old.Salvage(ctx, n.Owner.Key())
 	n.Must(err)
-	if written, err := next.Move(ctx, old, salvage.Blocks[0]); written != 1 || err == nil {
-		t.Fatalf("the run that was to be stopped wrote %d revisions: %v", written, err)
+	stopped, err := next.Import(ctx, client.Source{History: salvage.Blocks[0], Bytes: old.Content}, client.MoveOptions{})
+	if stopped.Written != 1 || err == nil {
+		t.Fatalf("the run that was to be stopped wrote %d revisions: %v", stopped.Written, err)
 	}
 
-	_, err = n.moveAll(n.NewClient().Network(), next)
+	_, err = n.moveAll(n.NewClient().Network(), next, stopped.Copies...)
 	if texts := textsOf(t, next, "letter"); err != nil || texts[len(texts)-1] != "final" {
 		t.Errorf("the last run ended with %v, and the letter's history is %.20q", err, texts)
 	}
@@ -488,18 +489,17 @@ func TestMovingAgainAfterAPruneBringsNothingBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		old, own []string // what was saved in the old network, and then in the new one
 		keep     int      // how many revisions the prune leaves
-		want     error
 	}{
 		"to the newest":         {old: []string{"secret", "draft", "final"}, keep: 1},
 		"to the middle":         {old: []string{"secret", "draft", "final"}, keep: 2},
 		"to a repeated text":    {old: []string{"draft", "secret", "draft", "final"}, keep: 2},
 		"below the owner's own": {old: []string{"secret", "final"}, own: []string{"amended"}, keep: 2},
-		// Nothing is left to show what was moved.
-		"to the owner's own": {old: []string{"secret", "final"}, own: []string{"amended"}, keep: 1, want: client.ErrConflict},
-		"to an undo":         {old: []string{"draft", "secret"}, own: []string{"draft"}, keep: 1, want: client.ErrConflict},
+		// Only the journal is left to show what was moved.
+		"to the owner's own": {old: []string{"secret", "final"}, own: []string{"amended"}, keep: 1},
+		"to an undo":         {old: []string{"draft", "secret"}, own: []string{"draft"}, keep: 1},
 	} {
 		history := n.history(name, c.old...)
-		_, err := next.Move(t.Context(), old, history)
+		first, err := next.Import(t.Context(), client.Source{History: history, Bytes: old.Content}, client.MoveOptions{})
 		n.Must(err)
 		for _, text := range c.own {
 			_, err := next.Put(t.Context(), name, []byte(text), client.PutOptions{})
@@ -509,8 +509,11 @@ func TestMovingAgainAfterAPruneBringsNothingBack(t *testing.T) {
 		n.Must(err)
 		_, err = next.Prune(t.Context(), name, log[c.keep-1].Revision)
 		n.Must(err)
-		if written, err := next.Move(t.Context(), old, history); written > 0 || !errors.Is(err, c.want) {
-			t.Errorf("pruned %s: the move gives %v after %d writes, and the history is %q", name, err, written, textsOf(t, next, name))
+		if again, err := next.Import(t.Context(), client.Source{History: history, Bytes: old.Content, Journal: first.Copies}, client.MoveOptions{}); again.Written > 0 || err != nil {
+			t.Errorf("pruned %s: the move gives %v after %d writes, and the history is %q", name, err, again.Written, textsOf(t, next, name))
+		}
+		if written, err := next.Move(t.Context(), old, history); written > 0 || !errors.Is(err, client.ErrConflict) {
+			t.Errorf("pruned %s: without its journal the move gives %v after %d writes, and the history is %q", name, err, written, textsOf(t, next, name))
 		}
 	}
 }
@@ -524,14 +527,19 @@ func TestAPruneDoesNotHideWhatAMoveStillOwes(t *testing.T) {
 	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return withholder{c, history[2].Revision()} }})
 	n.Must(err)
 	defer old.Close()
-	if written, _ := next.Move(t.Context(), old, history); written != 4 {
-		t.Fatalf("%d revisions were written", written)
+	first, _ := next.Import(t.Context(), client.Source{History: history, Bytes: old.Content}, client.MoveOptions{})
+	if first.Written != 4 {
+		t.Fatalf("%d revisions were written", first.Written)
 	}
 	log, err := next.Log(t.Context(), "letter")
 	n.Must(err)
 	_, err = next.Prune(t.Context(), "letter", log[2].Revision)
 	n.Must(err)
-	_, err = next.Move(t.Context(), n.NewClient().Network(), history)
+	source := client.Source{History: history, Bytes: n.NewClient().Network().Content, Journal: first.Copies}
+	if _, err := next.Import(t.Context(), source, client.MoveOptions{}); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("a revision is still owed, and the move gives %v", err)
+	}
+	_, err = next.Import(t.Context(), source, client.MoveOptions{Replace: true})
 	if texts := textsOf(t, next, "letter"); err != nil || !slices.Equal(texts, []string{"draft", "draft", "final", "final", "late", "final"}) {
 		t.Errorf("the letter's history is %q: %v", texts, err)
 	}

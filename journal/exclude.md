@@ -22,6 +22,12 @@ The matcher is `bmatcuk/doublestar`. It lacks named classes, which we spell out.
 
 `build/` once meant the top alone, and was refused if there was a deeper one. Git and rsync agree that it means every depth, so now it does.
 
+## A pattern that matches nothing
+
+At first a mistyped name, such as `privte`, got only a warning, and the folder was published. To refuse every pattern that matches nothing would stop a nightly `--exclude .DS_Store` on the night when the tree is clean, and a backup that is not made is a loss too.
+What tells the two apart is the tree: a mistyped pattern nearly matches something in it. So `add` refuses a pattern that matches nothing and is one slip from a name there, or lacks only its extension.
+A changed digit is no slip, and nor is a changed letter in a name of under five characters, or `*.o` would be refused beside `main.c`.
+
 ## What is left
 
-A mistyped name, such as `privte`, gets only a warning. `*.jpg` does not match `A.JPG` once it has matched anything else, as in git and rsync.
+A wrong word, such as `secret` for `private`, gets only a warning. `*.jpg` does not match `A.JPG` once it has matched anything else, as in git and rsync.

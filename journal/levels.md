@@ -21,7 +21,8 @@ None of these was a matter of speed, so none was timed.
 | who checks that quorums remain | verdict |
 |---|---|
 | the ledger, from a level in each enrolment | It would be checked at the very block. But it needs new transactions and state at level 4, whose snapshots must not change, and a transaction for each upgrade. |
-| **the command, from what the stewards hear** | Chosen, as `nominate` does it. `status` and `up` use the same function. It is not repeated at a distant epoch, so a vote to put a raise off is always let through. |
+| **the command, from what the stewards hear** | Chosen, as `nominate` does it. `status` and `up` use the same function. A vote to put a raise off is always let through. |
+| **and, from level 5, the daemons at the named epoch** | Added, since two of four stewards that were turned back after the last vote stopped at that epoch, and the ledger with them. Each daemon now votes for the raise "at once" while it supports the level and finds no cohort short, and only that motion raises it. That takes no new transaction or state. The votes lapse once in a lease. |
 
 | how messages change | verdict |
 |---|---|

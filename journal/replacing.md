@@ -15,10 +15,12 @@ The last gave a warning, afterwards. The older revision was still there, but rea
 | the same, and write the folder back | 0 | Readers see the block meanwhile, and a crash leaves it. |
 | members refuse a block over a folder | 0 | They would have to know the archive's format. |
 | read, then write on a condition | 2 or 3 | Racing `put`s would fail, and so would all during a gap. |
-| **read, then write** | 1 | A folder that is added between the two is replaced. |
+| read, then write | 1 | It shipped at first. The write has a round trip of its own in which it signs nothing. |
+| **read beside the permit or the upload, and propose afterwards** | 0, or 1 if the write needs no permit | A folder that is added between the read and the proposal is replaced. |
 
 The command and the gateway pay that. `Client.Put` knows nothing of folders, and is as it was.
-At first a small block took a second read, for its bytes. Now the read asks for them with the proof if the block could be a manifest, and the gateway makes it while a large body arrives.
+At first a small block took a second read, for its bytes. Now the read asks for them with the proof if the block could be a manifest. If the read takes over a tenth of the timeout, the write is refused and made again afterwards, so that it keeps all of its time.
+A small write to a cohort that was open lately asks for no permit, so there the read still costs its round trip. To hide that, the proposal would have to leave first, and a liar could then bring it to life.
 A read gives up on a short cohort sooner than a write, so this one is repeated for as long as a write would wait. It goes without floors, and a gap or lost bytes do not stop the write.
 
 | | `7df0df12` | with the checks |
@@ -30,7 +32,7 @@ A read gives up on a short cohort sooner than a write, so this one is repeated f
 | `add` of 20,000 files of 1 KB | 1.6 s (1.4 to 2.3) | 2.0 s (1.8 to 2.4) |
 
 Each is the median and range of four runs, taken alternately, with seven peers on loopback and everything on four cores of a very busy machine. The second column has the other changes since that commit too, among them the lease on each file.
-So they show only that the cost is about a sixth under load. On a distant network it is one round trip. `?replace` avoids it.
+So they show only that the cost is about a sixth under load. `?replace` avoids it.
 
 ## `add` during a gap
 

@@ -1,6 +1,7 @@
 # Seating: who sits where, and when a term starts
 
-**What ships.** Each identity draws one lot, from a seed made after its admission, and the lot fixes 16 points on a ring.
+**What ships.** This is level 4. Level 5 keeps the lots and the candidates, and [changes the points, the weights and the pace of growth](capacity.md).
+Each identity draws one lot, from a seed made after its admission, and the lot fixes 16 points on a ring.
 A cohort's candidates are the first 14 present peers on the ring from its prefix on, which is twice its seats. A seat only ever goes to a candidate, or back to a peer that has had it. Of the candidates, one that still has the bytes comes first, and then the least loaded, of another operator if there is one.
 A peer that returns within a week takes back its own seats, as [sleepers](sleepers.md) describes. Its weight is what its invitation vouches for, or less if it says so.
 The cohorts double when there have been peers enough for a whole week, counting at most 16 for one invitation or operator.

@@ -1,6 +1,6 @@
 # Repair in a storm: how fast, and who gives way?
 
-**What ships.** A handover moves proofs, and the bytes follow through [the readers' fetcher](../internal/protocol/fetch), 64 KB at a time: a batch of small blocks, or a piece of a large one.
+**What ships.** A handover moves proofs, and the bytes follow through [the readers' fetcher](../internal/protocol/gather), 64 KB at a time: a batch of small blocks, or a piece of a large one.
 The peer that fetches keeps one congestion window for all of it, which goes by delay as LEDBAT's does, and takes between a twentieth and a half of a processor. That is [the pacer](../internal/flow/pacer.go).
 The peer that serves has no pacer. Repair is the lowest class of its fair queue and of its shaper, where it falls back to an eighth of the line while a queue stands.
 

@@ -1,5 +1,5 @@
 /* One certificate: t votes are a proof. The switches choose when a pending proposal may go, and what a handover carries.
- * Their defaults are the rules of docs/design.md. README.md says what is checked, and what is left out.
+ * Their defaults are the rules of 7df0df12, and the variant "shipped" has those of docs/design.md. README.md says what is checked, and what is left out.
  */
 #include "cohort.h"
 

@@ -194,7 +194,7 @@ type check struct {
 	time    Time           // of the newest epoch in the batch
 	epochs  []*SignedEpoch // those in the batch that someone still trusted vouches for
 	claims  []Hash         // what to remember if the batch passes
-	batch   []signing      // at most 2 + 3*MaxSigners
+	batch   []signing      // at most 1 + MaxGrants + 3*MaxSigners
 }
 
 func (v *Verifier) begin() check { return check{Verifier: v, lineage: v.lineage.Load()} }
@@ -236,9 +236,7 @@ func (c *check) bid(b *Bid, digest Hash, sig *Signature) {
 	c.require(b.Revision.Term > 0 && b.Revision.Seq > 0, "revisions start at 1.1")
 	if c.isNew(Digest("writer", &digest, sig)) {
 		c.signed(b.Writer(), digest, sig)
-		if b.Grant != nil {
-			c.signed(b.Collection, b.Grant.digest(b.Network), &b.Grant.Signature)
-		}
+		c.fail(b.Grant.trace(b.Network, b.Collection, c.signed))
 	}
 }
 

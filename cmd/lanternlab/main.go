@@ -25,6 +25,7 @@ type commands struct {
 	Check    checkCommand    `cmd:"" help:"Check a recorded history against every promise."`
 	Sim      simCommand      `cmd:"" help:"Run the protocol in a seeded simulator, against liars and faults."`
 	Life     lifeCommand     `cmd:"" help:"Live through a week of volunteers' comings and goings, in virtual time with the public timers."`
+	Capacity capacityCommand `cmd:"" help:"Seat a fleet of unequal disks with the ledger, and see how much of them can be used."`
 	Bench    benchCommand    `cmd:"" help:"Measure what puts and gets cost on 7 healthy peers, and on etcd."`
 	Host     hostCommand     `cmd:"" help:"Run a machine's nodes for a run with --outside, and resume them after a crash."`
 	Merge    mergeCommand    `cmd:"" help:"Join the shares of a run on many machines into one result."`

@@ -240,7 +240,7 @@ func testGatewayHeads(t *testing.T, n *network) {
 	chunk := fmt.Sprintf(".lanternpost/chunk/%x/%v", space[:8], proof.ContentRoot([]byte("lost")))
 	raw, token := blocks(t, n)
 	deleted := raw.expect(200, http.MethodDelete, chunk, nil, token).Get("Lanternpost-Revision")
-	n.owner(t).run("prune", chunk, "--keep-from", deleted)
+	n.owner(t).run("prune", chunk, "--keep-from", deleted, "--recovery-key", filepath.Join(filepath.Dir(n.Genesis), "recovery.key"))
 
 	b.expect(200, http.MethodHead, "kept/LETTER", nil).has("Content-Length: 4", "Content-Type: text/plain; charset=utf-8")
 	b.get(503, "lost/LETTER")

@@ -33,14 +33,6 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"lanternpost": main})
 }
 
-// slow skips a test that would take "go test ./..." past ten minutes on two cores. CI runs them all.
-// Package internal/base/slow says more of SLOW_TESTS.
-func slow(t *testing.T) {
-	if os.Getenv("SLOW_TESTS") == "" {
-		t.Skip("set SLOW_TESTS=1 to run it, as .ci/run does")
-	}
-}
-
 // TestWithTheDefaults shares one network between the tests that do it no harm.
 func TestWithTheDefaults(t *testing.T) {
 	t.Setenv("HOME", t.TempDir())
@@ -54,6 +46,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"gateway refuses bad requests":               testGatewayRefusals,
 		"gateway serves folders in a sandbox":        testGatewayFolders,
 		"gateway answers a HEAD from the index":      testGatewayHeads,
+		"gateway lists blocks":                       testGatewayNames,
 		"gateway claims only a known charset":        testGatewayCharsets,
 		"gateway refuses an encoded write":           testGatewayEncodedWrite,
 		"gateway keeps to RFC 9110":                  testGatewayRangesAndListConditions,

@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
 func TestAPeerRemembersItsFlags(t *testing.T) {
@@ -42,5 +45,10 @@ func TestAPeerRemembersItsFlags(t *testing.T) {
 	}
 	if kept, err := os.ReadFile(filepath.Join(dir, "peer", "reach.json")); string(kept) != `{"listen":["127.0.0.2:0"],"no_port_mapping":true}`+"\n" {
 		t.Errorf("it has kept %s, %v", kept, err)
+	}
+	start("--log-level", "debug")
+	start()
+	if kept, err := home.PeerReach(filepath.Join(dir, "peer")); kept.LogLevel != slog.LevelDebug {
+		t.Errorf("it has kept the level %v, %v", kept.LogLevel, err)
 	}
 }

@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
 func TestProofsStayAnchoredAfterEveryStewardIsReplacedAndTheRetiredCannotForge(t *testing.T) {
-	slow(t)
+	slow.EvenIfShort(t)
 	if testing.Short() {
 		t.Skip("changes the council five times")
 	}

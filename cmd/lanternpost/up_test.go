@@ -13,12 +13,14 @@ import (
 
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
 // These tests each run a network of their own, and so take turns.
 
 func TestSavedBlocksSurviveAStopAndAKillOfEveryProcess(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := ownNetwork(t)
 	founded := n.Manifest
 	const blocks = 8 // enough to fall in several cohorts
@@ -62,6 +64,7 @@ func TestSavedBlocksSurviveAStopAndAKillOfEveryProcess(t *testing.T) {
 }
 
 func TestFloorsOutliveTheClientAndBeatAWholeNetworkRolledBack(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := ownNetwork(t, "--peers", "4", "--stewards", "1")
 	n.owner(t).put("atlas", "draft")
 	check(t, n.stop())
@@ -84,6 +87,7 @@ func TestFloorsOutliveTheClientAndBeatAWholeNetworkRolledBack(t *testing.T) {
 }
 
 func TestANodesArgvStartsItAgain(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := ownNetwork(t, "--peers", "3", "--stewards", "1") // so every peer must sign
 	n.owner(t).put("atlas", "draft")
 	peer := n.Nodes[len(n.Nodes)-1]
@@ -106,6 +110,7 @@ func TestANodesArgvStartsItAgain(t *testing.T) {
 }
 
 func TestOldProofsHoldAfterAStewardIsAdded(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := ownNetwork(t, "--peers", "4", "--stewards", "1")
 	owner, old := n.owner(t), filepath.Join(t.TempDir(), "old.proof")
 	owner.expect(0, "draft", "put", "atlas", "-", "--proof", old)

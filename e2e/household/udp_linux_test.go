@@ -19,14 +19,11 @@ import (
 // The round trip is short, so that the times are those of waiting for UDP and not of handshakes. Each
 // is the best of three, since a busy machine only adds to them. Every answer must be confirmed.
 func TestWhereUDPIsDroppedOnlyTheFirstCallWaitsForIt(t *testing.T) {
-	if !*wanted {
-		t.Skip("give -household to run it")
-	}
+	needsNamespace(t)
 	const first, later = time.Second, 240 * time.Millisecond // the second is less than any wait for a datagram
-	program := filepath.Join(t.TempDir(), "lanternpost")
-	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/lanternpost").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	// The best of three hides a call that only sometimes tries no stream. That one waits for its datagrams to time out, after 5 s.
+	const worst = 4 * time.Second
+	program := buildProgram(t)
 	n := labtest.StartOn(t, localnet.DefaultPlan(14, 1), &testbed.WAN{RoundTrips: [][]time.Duration{{2 * time.Millisecond}}, Mbit: []float64{50}})
 	names := []string{"atlas", "ledger", "letters", "map"}
 	for _, name := range names {
@@ -80,10 +77,6 @@ func TestWhereUDPIsDroppedOnlyTheFirstCallWaitsForIt(t *testing.T) {
 			return read
 		},
 	} {
-		// What a call takes with UDP, such as starting a program and syncing its home, is no wait for a datagram.
-		n.DropClientsUDP(false)
-		withUDP := begin()
-		usual := min(timed(withUDP, names[0]), timed(withUDP, names[1]), timed(withUDP, names[2]))
 		var firsts, laters []time.Duration
 		for range 3 {
 			call := begin()
@@ -95,8 +88,11 @@ func TestWhereUDPIsDroppedOnlyTheFirstCallWaitsForIt(t *testing.T) {
 			}
 			laters = append(laters, slowest)
 		}
-		if t.Logf("%s took %v at first, and at most %v later; with UDP, %v", kind, firsts, laters, usual); slices.Min(firsts) > first || slices.Min(laters) > usual+later {
-			t.Errorf("%s may take %v at first, and %v later", kind, first, usual+later)
+		if t.Logf("%s took %v at first, and at most %v later", kind, firsts, laters); slices.Min(firsts) > first || slices.Min(laters) > later {
+			t.Errorf("%s may take %v at first, and %v later", kind, first, later)
+		}
+		if slices.Max(firsts) > worst {
+			t.Errorf("%s must never take over %v", kind, worst)
 		}
 	}
 

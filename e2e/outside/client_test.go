@@ -44,8 +44,9 @@ func (n *network) verify(c *call, scratch string, proof, data []byte) {
 	os.WriteFile(file, data, 0o644)
 	var v struct{ Verdict, Revision, Name, Collection string }
 	r := lanternpost(scratch, proof, "verify", "--json", "--genesis", n.Genesis, "-", file)
-	if r.decode(&v) != nil || v.Verdict != "anchored" && v.Verdict != "undated" || v.Revision != c.Revision.String() || v.Name != c.Block || v.Collection != n.Collection {
-		c.BadProof = r.String()
+	matches := r.decode(&v) == nil && v.Revision == c.Revision.String() && v.Name == c.Block && v.Collection == n.Collection
+	if !matches || v.Verdict != "anchored" && v.Verdict != "undated" {
+		c.BadProof, c.Unanchored = r.String(), matches && v.Verdict == "unanchored"
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // A gapAnswer is what a command printed with --json, whatever its exit code.
@@ -19,6 +21,7 @@ type gapAnswer struct {
 
 // Every disk is lost at once. One old disk comes back before the write-off, and another after it.
 func TestALossIsNeverPassedOffAsAbsentOrFresh(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := startNetwork(t, 7)
 	peers, scratch := n.withRole("peer"), t.TempDir()
 	file, folder, output := filepath.Join(scratch, "in", "page"), filepath.Join(scratch, "in"), filepath.Join(scratch, "out")
@@ -133,6 +136,7 @@ func TestALossIsNeverPassedOffAsAbsentOrFresh(t *testing.T) {
 
 // Three members burn. The stewards end the wait for them, and then accept the loss.
 func TestAQuorumOfStewardsWritesOffAGapAndAcknowledgesIt(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := startNetwork(t, 10)
 	owner, file := script{t, n, n.Home}, filepath.Join(t.TempDir(), "letter")
 	must(t, os.WriteFile(file, []byte("final"), 0o644))

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 const mib = 1 << 20
@@ -85,6 +87,7 @@ func (s script) responds(status int, method, path string, body []byte, headers .
 }
 
 func TestTheInterfaceIsAsDocumented(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := startNetwork(t, 7)
 	for _, part := range []struct {
 		name string

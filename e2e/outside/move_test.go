@@ -15,6 +15,7 @@ import (
 
 // The stewards lose everything, their keys included. This follows "Losing the stewards" in docs/operating.md.
 func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
+	slow.EvenIfShort(t)
 	old := startNetwork(t, 8)
 	next := &network{t: t, dir: t.TempDir()}
 	t.Cleanup(next.stop)
@@ -78,8 +79,8 @@ func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
 	if len(kept) < 7 {
 		t.Errorf("only these proofs were kept: %v", kept)
 	}
-	if all, _ := os.ReadDir(proofs); len(all) != len(kept)+1 {
-		t.Errorf("the folder of proofs has more than those and the genesis: %v", all)
+	if all, _ := os.ReadDir(proofs); len(all) != len(kept)+3 {
+		t.Errorf("the folder of proofs has more than those, the genesis, the index and the journal: %v", all)
 	}
 	if info, err := os.Stat(filepath.Join(proofs, "genesis.json")); err != nil || info.Mode().Perm() != 0o644 {
 		t.Errorf("the old genesis is not there for all to read: %v, %v", info, err)
@@ -251,7 +252,7 @@ func TestAMoveKeepsTheGapOfTheListOfFolders(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(folder, "page"), []byte("text"), 0o644))
 	script{t, old, old.Home}.exits(done, "add", folder, "album")
 	old.whole("album")
-	old.whole(".lanternpost/folders")
+	old.whole(old.label("album"))
 	peers := old.withRole("peer")
 	old.kill(peers...)
 	old.wipe(peers[:6]...)
@@ -264,7 +265,7 @@ func TestAMoveKeepsTheGapOfTheListOfFolders(t *testing.T) {
 		return nil
 	})
 	old.whole("album")
-	old.whole(".lanternpost/folders")
+	old.whole(old.label("album"))
 
 	move = append(move, "--accept-gap", "--accept-handover")
 	untilMoved(t, moved, move)
@@ -325,7 +326,7 @@ func TestAMoveKeepsTheGapOfAPrunedSupplement(t *testing.T) {
 	}
 }
 
-// Both networks have added to the first volume and to a supplement, so neither's version of the list may replace the other's.
+// Both networks have added to the first volume and to a supplement, so neither's version of the list may replace the other's in silence.
 func TestAFolderThatIsAddedBeforeAMoveDoesNotHideTheOldOnes(t *testing.T) {
 	slow.Test(t)
 	const volume, supplement = ".lanternpost/folders", ".lanternpost/folders/supplement/1"
@@ -341,14 +342,29 @@ func TestAFolderThatIsAddedBeforeAMoveDoesNotHideTheOldOnes(t *testing.T) {
 	if r := lanternpost(moved.home, []byte("new"), "put", supplement, "-"); r.code != done {
 		t.Fatal(r)
 	}
-	for run := range 2 {
-		untilMoved(t, moved, append(move, "--accept-handover"))
+	listed := func(want string, gap bool) {
+		t.Helper()
 		var folders []struct{ Name string }
-		must(t, moved.exits(done, "ls", "--json").decode(&folders))
-		if got := fmt.Sprint(folders); got != "[{album} {letters} {maps} {new}]" {
-			t.Errorf("after run %d the list is %s", run+1, got)
+		r := moved.exits(done, "ls", "--json")
+		if must(t, r.decode(&folders)); fmt.Sprint(folders) != want || strings.Contains(r.stderr, "gap") != gap {
+			t.Errorf("the list gives %v; want %s, and gap %v", r, want, gap)
 		}
 	}
+	move = append(move, "--accept-handover")
+	eventually(t, "the move names the conflict", func() error {
+		if r := moved.exits(refused, move...); !strings.Contains(r.stderr, "--replace") {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	listed("[{album} {letters} {maps} {new}]", false) // by their labels
+	for range 2 {
+		untilMoved(t, moved, append(move, "--replace"))
+		listed("[{album} {letters} {maps} {new}]", true)
+	}
+	moved.exits(done, "add", t.TempDir(), "new", "--mend-list")
+	untilMoved(t, moved, move)
+	listed("[{album} {letters} {maps} {new}]", false)
 }
 
 // The new network loses its disks after a move, and with them a deletion and a folder. The owner's home has seen both.

@@ -60,6 +60,7 @@ type call struct {
 	Caveat       bool     `json:",omitzero"` // it has exited with one
 	Cause        string   `json:",omitzero"` // whom the gateway blames
 	BadProof     string   `json:",omitzero"`
+	Unanchored   bool     `json:",omitzero"` // that is all that is wrong with the proof
 	Said         string   `json:",omitzero"`
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // unpackReleased returns the network that 7df0df12 founded and filled, as testdata/released/make.sh left it. Nothing runs yet.
@@ -173,6 +174,7 @@ func (n *network) awaitAllWell() {
 
 // The fixture holds no invitation that is still needed, and every port is moved, so it opens on any date and any machine.
 func TestAReleasedNetworkStartsWithItsCommandLinesAndIsRaisedByAVote(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := unpackReleased(t)
 	n.takeCommandLines()
 	n.start(n.Nodes...)
@@ -210,6 +212,7 @@ func TestAReleasedNetworkStartsWithItsCommandLinesAndIsRaisedByAVote(t *testing.
 }
 
 func TestUpResumesAReleasedNetworkAndRaisesIt(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := unpackReleased(t)
 	s, collection := script{t, n, n.Home}, n.Collection
 	var before, after struct{ Network string }

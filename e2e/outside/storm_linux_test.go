@@ -42,6 +42,8 @@ type storm struct {
 	watched map[*node]*os.Process // peers that have run on through that, and may yet find that a sync has failed
 	fired   map[string]int
 	story   strings.Builder
+
+	erasers []string // the collections in which gc erases at once
 }
 
 type ending struct {
@@ -159,24 +161,6 @@ func (s *storm) cutPower(nodes ...*node) {
 		if d := s.disks[node]; d != nil {
 			d.remount()
 		}
-	}
-}
-
-// awaitStop waits for a SIGSTOP to reach every thread, since no process outlives a power cut to see its disk fail.
-// A thread that waits for a bad disk may never get it, so this gives up after a second.
-func awaitStop(nodes []*node) {
-	runs := func(node *node) bool {
-		if node.process == nil {
-			return false
-		}
-		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", node.process.Pid))
-		return slices.ContainsFunc(threads, func(path string) bool {
-			stat, err := os.ReadFile(path)
-			return err == nil && !bytes.Contains(stat, []byte(") T "))
-		})
-	}
-	for start := time.Now(); slices.ContainsFunc(nodes, runs) && time.Since(start) < time.Second; {
-		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -415,12 +399,23 @@ func (s *storm) findsOnlyWhatHappened() {
 			unnamed := f.Peer == "" && (f.Kind == "corruption" && s.harmed || f.Kind == "bad-proof" && len(s.liars) > 0)
 			ofTheBad := unnamed || slices.ContainsFunc(s.bad, func(peer *node) bool { return peer.ID == f.Peer })
 			harmless := f.Kind == "omission" || f.Kind == "incomplete-handover" || f.Kind == "loss" && f.Resolved
+			// A member that was away may bring back a revision that the others have erased, and so have no stamp for.
+			if f.Kind == "unanchored" && f.Resolved {
+				harmless = s.isErased(f)
+			}
 			if !harmless && s.load.faults == withinF && (!ofTheBad || slices.Contains([]string{"loss", "unbacked", "fork", "clash"}, f.Kind)) {
 				err = errors.Join(err, fmt.Errorf("%+v", f))
 			}
 		}
 		return err
 	})
+}
+
+// isErased reports whether the cohort confirms that a finding's revision is gone, in a collection where it may be.
+func (s *storm) isErased(f finding) bool {
+	home, _ := s.newHome()
+	return slices.Contains(s.erasers, f.Collection) &&
+		lanternpost(home, nil, "get", f.Name, "--revision", f.Revision, "--collection", f.Collection, "--genesis", s.Genesis).code == absent
 }
 
 func underBothTimings(t *testing.T, test func(s *storm)) {

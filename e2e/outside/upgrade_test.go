@@ -147,11 +147,13 @@ func TestAdjacentReleasesWorkTogetherAndNoCallIsLost(t *testing.T) {
 	this, next := peers[0].Argv[0], buildNextRelease(script{t, n, n.Home})
 	level := n.awaitLevels("the level shows", func(l levels) bool { return l.Level > 0 && !l.CanRise }).Level
 	raise := []string{"raise-level", fmt.Sprint(level + 1)}
-	refusedFor := func(reason string, laggard *node) {
+	refusedFor := func(reason string, laggards []*node, mayOmit int) {
 		t.Helper()
 		voter := script{t, n, stewards[0].Dir}
-		if r := voter.exits(refused, raise...); !strings.Contains(r.stderr, reason) || !strings.Contains(r.stderr, laggard.ID[:8]) {
-			t.Errorf("the reason does not name the %s and %s: %v", reason, laggard.Dir, r)
+		r := voter.exits(refused, raise...)
+		omitted := slices.DeleteFunc(slices.Clone(laggards), func(l *node) bool { return strings.Contains(r.stderr, l.ID[:8]) })
+		if !strings.Contains(r.stderr, reason) || len(omitted) > mayOmit {
+			t.Errorf("the reason does not name the %s, or omits %d that are behind: %v", reason, len(omitted), r)
 		}
 		voter.equal(strings.TrimSpace(voter.exits(done, "motions", "--json").stdout), "[]")
 	}
@@ -161,14 +163,14 @@ func TestAdjacentReleasesWorkTogetherAndNoCallIsLost(t *testing.T) {
 	letter, _ := l.save("letter", 200_000)
 
 	n.swap(next, stewards[:2]...)
-	refusedFor("stewards that the ledger needs", stewards[3])
+	refusedFor("stewards that the ledger needs", stewards[2:], 0)
 	if n.hasNextRule() {
 		t.Error("the new rule is in force before the level has risen")
 	}
 	n.swap(next, stewards[2])
 	n.swap(next, peers[:4]...)
 	l.works("with half of the peers upgraded")
-	refusedFor("members that a write needs", peers[5])
+	refusedFor("members that a write needs", peers[4:], 1) // it gives one cohort, which has seven of the eight
 	n.swap(next, peers[4:]...)
 
 	turned := peers[0]
@@ -179,12 +181,26 @@ func TestAdjacentReleasesWorkTogetherAndNoCallIsLost(t *testing.T) {
 	if slices.ContainsFunc(peers, hasNextFormat) {
 		t.Error("a store has changed its format before the level has risen")
 	}
-	from := 3 + n.awaitLevels("status shows who is behind, and that the level can rise", func(l levels) bool {
+	before := n.awaitLevels("status shows who is behind, and that the level can rise", func(l levels) bool {
 		return l.CanRise && slices.Equal(l.supporting(level), []string{stewards[3].ID, turned.ID})
 	}).Epoch
 
 	// The steward on the older release counts these votes too, and even casts one.
+	distant := before + 100_000
+	n.vote(func() {}, append(raise, "--from-epoch", fmt.Sprint(distant))...)
+	after := n.awaitLevels("a distant raise is agreed", func(l levels) bool { return l.Level == level && l.From == distant && l.CanRise }).Epoch
+	// A second motion brings it nearer. The first has shown how many epochs pass during a vote on this machine.
+	from := after + 12 + 2*(after-before)
 	n.vote(func() {}, append(raise, "--from-epoch", fmt.Sprint(from))...)
+	// One more steward is turned back before that epoch, so that the raise would leave no quorum. It waits.
+	n.shutDown(stewards[2])
+	stewards[2].Argv[0] = this
+	n.start(stewards[2])
+	n.awaitLevels("the epoch has passed, and the raise waits", func(l levels) bool { return l.Epoch > from && l.Level == level && l.Next == level+1 })
+	l.works("while the raise waits")
+	n.shutDown(stewards[2])
+	stewards[2].Argv[0] = next
+	n.start(stewards[2])
 	risen := n.awaitLevels("the level has risen", func(l levels) bool { return l.Level == level+1 })
 	if risen.From < from {
 		t.Errorf("the level rose at epoch %d, and %d was named", risen.From, from)

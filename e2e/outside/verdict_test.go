@@ -277,9 +277,12 @@ func TestAFindingOfLossOutlivesThoseWhoMadeIt(t *testing.T) {
 	l.faults = anyFaults
 	_, data := l.save("letter", 5000)
 	id, founders := n.blockID("letter"), n.withRole("peer")
+	n.whole("letter")
+	n.signal(syscall.SIGSTOP, founders...) // or one could mend its copy from another whose turn has yet to come
 	for _, peer := range founders {
 		n.flip(peer, within(data))
 	}
+	n.signal(syscall.SIGCONT, founders...)
 	n.asStranger("get", "letter", "--timeout", "3s")
 	loss := func(f finding) bool { return f.Kind == "loss" && f.Block == id && !f.Resolved }
 	n.reported("the loss", loss)
@@ -330,6 +333,7 @@ func TestACopyThatReturnsFromALostTermIsReportedIfItClashes(t *testing.T) {
 	}
 	l.save("overwritten", 100)
 	l.erase("deleted")
+	unstamped := n.unstampedIn(peers[6].Dir + ".old")
 
 	n.kill(peers...) // what the members know of those writes has to be on their disks
 	oldDisk()
@@ -361,6 +365,7 @@ func TestACopyThatReturnsFromALostTermIsReportedIfItClashes(t *testing.T) {
 	}
 	l.works("in the end")
 	l.finish(back)
+	l.excuseUnanchored(unstamped)
 	n.kill(peers...)
 	n.reported("a clash, with no peer running", clashes("created"))
 }
@@ -444,7 +449,7 @@ func TestAMissedPruneDoesNotHideMissedWritesFromTheVerdict(t *testing.T) {
 			conn.Write(make([]byte, size))
 		}
 	}
-	owner.exits(done, "prune", "diary", "--keep-from", newest)
+	owner.exits(done, "prune", "diary", "--keep-from", newest, "--recovery-key", filepath.Join(n.Home, "recovery.key"))
 	owner.put("letter", "the only draft")
 	n.signal(syscall.SIGCONT, napper)
 

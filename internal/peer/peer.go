@@ -124,7 +124,7 @@ func Open(c Config) (_ *Peer, err error) {
 		Landmarks: p.landmarks,
 		Knows:     p.knows, Redundant: p.redundant,
 		Aim: p.aim, Await: func(r *wire.FetchPiece, resume func()) bool { return p.hot.Await(r, resume) },
-		Crowded: func(m wire.Message) bool { return p.hot.NamesCaches(m) },
+		Crowded: func(m wire.Message) bool { return p.hot.Withholds(m) },
 		Honours: func(from proof.Key, at netip.Addr, encoded []byte) time.Time {
 			return pass.Check(p.verifier, from, at, encoded)
 		},
@@ -168,7 +168,7 @@ func (c *Config) fillDefaults() {
 func (p *Peer) assemble(invitation *record.Token) {
 	c := &p.config
 	p.protocol = dispatch.New(dispatch.Config{
-		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: p.capacity, Addrs: p.node.Addrs,
+		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: p.claim, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
 		AsStranger: p.asStranger, SaveFindings: p.findings.Sync, Release: release.Name(),
@@ -216,6 +216,9 @@ func (p *Peer) asStranger(own rpc.Link, withPass bool, audit func(rpc.Link)) {
 
 // ID returns the peer's lasting identity.
 func (p *Peer) ID() proof.Key { return p.identity.Key() }
+
+// Admitted reports whether the peer is known to need no invitation any more.
+func (p *Peer) Admitted() bool { return p.agent.Admitted() }
 
 // LimitUplink changes the bytes a second that the peer may send. Zero lifts the limit.
 func (p *Peer) LimitUplink(bytesPerSecond int64) { p.node.LimitUplink(bytesPerSecond) }
@@ -271,7 +274,7 @@ func (p *Peer) maintain(ctx context.Context) {
 			return
 		}
 		p.hot.Sweep()
-		p.line.sample(p.node.LineSpeed())
+		p.meterLine()
 		p.protocol.Stage.Sweep()
 		p.keepWitness()
 		err := p.store.Maintain(date.Add(time.Since(began)))
@@ -306,11 +309,7 @@ func (p *Peer) landmarks() []proof.Contact {
 	if p.known.Load() == nil {
 		return nil
 	}
-	landmarks := p.agent.Known()
-	for _, steward := range p.verifier.Council() {
-		landmarks = append(landmarks, steward.Contact)
-	}
-	return landmarks
+	return p.agent.Landmarks()
 }
 
 // acquaintances returns the peers in this one's routes and directory, in a random order.

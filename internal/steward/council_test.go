@@ -293,6 +293,7 @@ func TestReadsGoOnWithoutStewardsAfterStewardsAreReplaced(t *testing.T) {
 }
 
 func TestNominateCountsNewcomersThatRunAndNoAddressThatItCannotTry(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := newNetwork(t)
 	n.start(n.stewards...)
 	check := func(next proof.Council) error {

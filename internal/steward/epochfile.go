@@ -2,6 +2,7 @@ package steward
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,13 +81,11 @@ func (f *epochFile) replace(epochs map[proof.Term]proof.SignedEpoch) error {
 	for _, e := range epochs {
 		b = appendEpoch(b, &e)
 	}
-	if err := durable.WriteFile(f.path, b, 0o600); err != nil {
-		return err
-	}
-	f.file.Close() // its contents are superseded, and at first there is none
+	f.file.Close() // Windows may not replace a file that is open; at first there is none
+	unwritten := durable.WriteFile(f.path, b, 0o600)
 	var err error
 	f.file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND, 0)
-	return err
+	return cmp.Or(unwritten, err)
 }
 
 func (f *epochFile) close() error { return errors.Join(f.file.Sync(), f.file.Close()) }

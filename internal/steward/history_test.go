@@ -70,6 +70,7 @@ func (n *network) backUp(d *daemon) string {
 }
 
 func TestStewardsWhoAllForgetSignNoEpochAgain(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	for disk, complaint := range map[string]string{"key alone": "has no ledger", "old backup": "older than an epoch that others hold"} {
 		t.Run(disk, func(t *testing.T) {
@@ -137,6 +138,7 @@ func TestStewardsWhoAllForgetSignNoEpochAgain(t *testing.T) {
 }
 
 func TestTwoEpochsOfOneNumberAreKeptAndShown(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	d := n.stewards[0]
@@ -162,6 +164,7 @@ func TestTwoEpochsOfOneNumberAreKeptAndShown(t *testing.T) {
 }
 
 func TestRotationGoesOnWhateverTheClocksShow(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	n := newNetwork(t)
@@ -234,6 +237,7 @@ func TestRotationGoesOnWhateverTheClocksShow(t *testing.T) {
 var flips = flag.Int("flips", 0, "how many bits to flip at random, one at a time, in a steward's files")
 
 func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.checkpointOften()
@@ -301,6 +305,7 @@ func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
 // The ledger stands still while the liar fills an honest steward's queue, so only the order in that queue counts, and no clock.
 // The liar and a later owner use an invitation that admits one collection, which shows who came first.
 func TestOneStewardCannotFillAnothersShareOfTheBlocks(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	liar, honest := n.stewards[0], n.stewards[1]

@@ -109,5 +109,5 @@ func (f *markFiles) close() {
 
 func isAt(file fs.FileInfo, path string) bool {
 	now, err := os.Stat(path)
-	return err == nil && os.SameFile(file, now)
+	return err == nil && os.SameFile(file, now) && !now.IsDir() // which may have been given the number of a file that was removed
 }

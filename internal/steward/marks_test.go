@@ -174,6 +174,7 @@ func savedMark(d *daemon, p *peer) uint64 {
 
 // No other steward has heard the mark.
 func TestAStewardThatIsKilledJustAfterALeaseHasItsMark(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.checkpointOften()

@@ -265,16 +265,21 @@ func (n *network) keepSeats(l rpc.Link, p *peer, steward proof.Contact) {
 		if err != nil {
 			continue
 		}
-		var ready record.Ready
-		for _, seat := range lease.Seats {
-			if seat.Progress == record.TakingOver {
-				ready.Seats = append(ready.Seats, record.Readiness{Prefix: seat.Prefix, Term: seat.Term, Progress: record.Searching})
-			}
-		}
-		if len(ready.Seats) > 0 {
-			l.Ask(steward, &wire.Submit{Tx: *record.Sign(n.genesis.Network, p.identity, &ready)}, time.Second)
+		if ready := readiness(lease); len(ready.Seats) > 0 {
+			l.Ask(steward, &wire.Submit{Tx: *record.Sign(n.genesis.Network, p.identity, ready)}, time.Second)
 		}
 	}
+}
+
+// readiness reports every seat that is being taken over as ready.
+func readiness(lease *wire.Lease) *record.Ready {
+	ready := new(record.Ready)
+	for _, seat := range lease.Seats {
+		if seat.Progress == record.TakingOver {
+			ready.Seats = append(ready.Seats, record.Readiness{Prefix: seat.Prefix, Term: seat.Term, Progress: record.Searching})
+		}
+	}
+	return ready
 }
 
 func find(peers []*peer, id proof.Key) *peer {

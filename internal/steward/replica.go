@@ -41,7 +41,7 @@ func (s *steward) read(f func(*ledger.State)) {
 // A machine is the steward as consensus sees it.
 type machine struct{ *steward }
 
-func (m machine) Snapshot() []byte { return ledger.Query(m.read, (*ledger.State).Snapshot) }
+func (m machine) Snapshot() func() [][]byte { return ledger.Query(m.read, (*ledger.State).Freeze) }
 
 func (m machine) Restore(snapshot []byte) (err error) {
 	state := ledger.New(m.Genesis)
@@ -182,7 +182,7 @@ func (s *steward) keepLedger() {
 			endRecall()
 			ctx, cancel := context.WithCancel(s.ctx)
 			endRecall, err = cancel, s.catchUp(ctx)
-		} else if duties := ledger.Query(s.read, func(l *ledger.State) []*record.Tx { return l.Duties(s.identity) }); len(duties) > 0 {
+		} else if duties := ledger.Query(s.read, func(l *ledger.State) []*record.Tx { return s.peerServer.Duties(l, s.identity) }); len(duties) > 0 {
 			err = s.discharge(duties)
 		} else if wait := s.untilDeadline(); wait <= 0 {
 			err = s.engine.Sync(s.ctx)

@@ -150,13 +150,25 @@ func (s *steward) listInvitations(m *wire.ListInvitations) *wire.Invitations {
 	return reply
 }
 
-// knows reports whether id is a steward or an admitted peer.
-func (s *steward) knows(id proof.Key) bool { return s.verifier.Council().Seat(id) >= 0 || s.isPeer(id) }
+// knows reports whether id is a steward or an admitted peer. It is called by the goroutine that reads the socket, which
+// must not wait for a block, or the socket would overflow. During one it goes by who has been sending heartbeats.
+func (s *steward) knows(id proof.Key) bool {
+	if s.verifier.Council().Seat(id) >= 0 {
+		return true
+	}
+	if !s.replica.mu.TryRLock() {
+		return s.peerServer.IsHeard(id)
+	}
+	defer s.replica.mu.RUnlock()
+	return isPeerIn(s.replica.state, id)
+}
 
 // isPeer reports whether id was admitted and has not been evicted.
 func (s *steward) isPeer(id proof.Key) bool {
-	return ledger.Query(s.read, func(l *ledger.State) bool {
-		peer, known := l.Peer(id)
-		return known && peer.Presence != record.Evicted
-	})
+	return ledger.Query(s.read, func(l *ledger.State) bool { return isPeerIn(l, id) })
+}
+
+func isPeerIn(l *ledger.State, id proof.Key) bool {
+	peer, known := l.Peer(id)
+	return known && peer.Presence != record.Evicted
 }

@@ -36,8 +36,8 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// maxConnections leaves room for every peer to keep one open, and for clients.
-const maxConnections = 1 << 16
+// maxConnections is how many peers a steward keeps a key or a connection for, and how many strangers besides.
+const maxConnections = 1 << 18
 
 // Config describes a steward. Dir, Genesis and Listen are required.
 type Config struct {

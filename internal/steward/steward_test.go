@@ -80,6 +80,7 @@ func TestStewardsAdmitSeatLeaseRegisterAndStamp(t *testing.T) {
 }
 
 func TestAPeerThatHasLeftIsNotListedAsLive(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)
@@ -109,6 +110,7 @@ func TestAPeerThatHasLeftIsNotListedAsLive(t *testing.T) {
 }
 
 func TestThreeStewardsReplaceADeadPeerAndEndItsLease(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	live := n.stewards[:3]
@@ -139,6 +141,7 @@ func TestThreeStewardsReplaceADeadPeerAndEndItsLease(t *testing.T) {
 }
 
 func TestStewardSaysWhenLeasesEndOnlyOnceItGrantsNoMore(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)
@@ -159,6 +162,7 @@ func TestStewardSaysWhenLeasesEndOnlyOnceItGrantsNoMore(t *testing.T) {
 }
 
 func TestExpiredCharterIsNotLeased(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, func(g *proof.Genesis) { g.Timing.Charter = 4 * g.Timing.Stamp })
 	d := n.stewards[0]
@@ -175,6 +179,7 @@ func TestExpiredCharterIsNotLeased(t *testing.T) {
 }
 
 func TestOneLyingStewardMovesNothing(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	liar, honest := n.stewards[0], n.stewards[1]
@@ -245,6 +250,7 @@ func (n *network) advance(p *peer, via *daemon, count int) proof.Term {
 }
 
 func TestStewardWithOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	for _, disk := range []string{"empty", "old"} {
 		t.Run(disk, func(t *testing.T) {
@@ -284,6 +290,7 @@ func TestStewardWithOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 }
 
 func TestLedgerSurvivesAllStewardsStoppingAndBlamesNoPeer(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.checkpointOften()
@@ -311,6 +318,7 @@ func TestLedgerSurvivesAllStewardsStoppingAndBlamesNoPeer(t *testing.T) {
 }
 
 func TestOnlyAPeerThatKeepsDenyingIsEvicted(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)
@@ -350,6 +358,7 @@ func TestOnlyAPeerThatKeepsDenyingIsEvicted(t *testing.T) {
 }
 
 func TestStewardIsReplacedWhileTheNetworkRuns(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	founders, newcomer := slices.Clone(n.stewards), n.newSteward()
@@ -392,6 +401,7 @@ func TestStewardIsReplacedWhileTheNetworkRuns(t *testing.T) {
 
 // The peers reach three of the stewards, which is enough to keep them live.
 func TestAStewardSaysHowManyLivePeersItDoesNotHear(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)

@@ -45,6 +45,10 @@ func (n *Node) resolve(to proof.Contact, o outgoing) {
 		n.start(to, addr, o)
 		return
 	}
+	if wire.IsHidden(to) && mayForward(o.request) && to.ID != n.self && !n.host.NeedsNoRelay(to.ID) {
+		n.race(to, o)
+		return
+	}
 	began := time.Now()
 	name, port := n.names.find(to.Addrs, began)
 	if name == nil {
@@ -89,7 +93,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		n.uplink.shaper.Spend(time.Now(), onTheWire(p.size()))
 	}
 	key := keyOf(to, wire.ClassOf(o.request))
-	if !addr.IsValid() || n.datagrams == nil || to.ID == n.self || !n.fitsDatagram(&o, p.size()-headerBytes) {
+	if !addr.IsValid() || n.datagrams == nil || to.ID == n.self || n.prefersStream(key, o.request) || !n.fitsDatagram(&o, p.size()-headerBytes) {
 		n.sendFrame(to, key, p, o.timeout, o.watcher, func(reply []byte, err error) { o.done(decodeReply(reply, err)) })
 		return
 	}
@@ -101,7 +105,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		o.wanted = nil
 	}
 	n.datagrams.Go(datagram.Request{
-		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
+		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request), Bulk: bulk, Urgent: key.class == wire.Read || key.class == wire.Write, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
 		Trial: func() { n.tryStream(to) },
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
@@ -117,13 +121,22 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 			}
 			receive(reply, err)
 		},
+		Patient: rpc.Is[*wire.Heartbeat](o.request),
 	})
 }
 
-// tryStream finds out whether a node can be reached by stream. Any reply shows that, even a refusal.
-// The connection then serves the calls that turn to it.
+// tryStream finds out whether a node can be reached by stream. A handshake shows that, and so does any reply
+// on an old connection, even a refusal. The connection then serves the calls that turn to it.
 func (n *Node) tryStream(to proof.Contact) {
 	asked := time.Now()
+	if !n.host.IsConnected(to.ID) {
+		n.workers.do(func() {
+			if n.host.Dial(to) == nil {
+				n.datagrams.Bypassed(asked)
+			}
+		})
+		return
+	}
 	if p, err := newParcel(new(wire.Query)); err == nil {
 		n.sendFrame(to, keyOf(to, wire.Read), p, stallTimeout, nil, func(_ []byte, err error) {
 			if err == nil {
@@ -142,6 +155,36 @@ func wantsHead(request wire.Message) bool {
 		return true
 	}
 	return false
+}
+
+// prefersStream reports whether a request that could go by datagram is better sent by stream.
+//
+// A draft is, if it would wait behind nothing on the stream which its bytes will need. Behind other writes'
+// bytes, it would hold up its own write's proposal, and its member would not know to expect a copy.
+// An unhurried request is, if the stream is busy with a few short calls, with the next of which it can share a write.
+func (n *Node) prefersStream(key pipelineKey, request wire.Message) bool {
+	draft := rpc.Is[*wire.Draft](request)
+	if !draft && !isUnhurried(request) {
+		return false
+	}
+	n.mu.RLock()
+	l := n.pipelines[key]
+	n.mu.RUnlock()
+	if l == nil {
+		return draft
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if draft {
+		return len(l.calls) == 0
+	}
+	var ahead int64
+	for _, c := range l.calls {
+		if ahead += c.end - c.start; ahead > batchBytes {
+			return false
+		}
+	}
+	return ahead > 0 && l.stream != nil && !l.slow
 }
 
 // fitsDatagram reports whether a request of some length may go by datagram. The rounds of a write may, though they
@@ -168,7 +211,7 @@ func (n *Node) fitsDatagram(o *outgoing, length int) bool {
 
 // isRound reports whether request is one of a write's rounds, each of which is safe to repeat.
 func isRound(request wire.Message) bool {
-	return rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request) || rpc.Is[*wire.Certify](request)
+	return rpc.Is[*wire.Draft](request) || rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request) || rpc.Is[*wire.Certify](request)
 }
 
 // wantsBytes reports whether the reply to a request may bring a block's bytes.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -202,5 +203,24 @@ func TestWhatAReaderNeverAsksForIsNotCountedAsSent(t *testing.T) {
 	}
 	if sent := s.Traffic().Out[wire.Read]; sent >= proof.MaxBlockBytes {
 		t.Errorf("%d bytes are counted", sent)
+	}
+}
+
+// A request on the trial's connection would keep all the other calls waiting for another round trip.
+func TestWhereUDPIsDroppedAHandshakeIsEnoughToTurnToStreams(t *testing.T) {
+	var requests atomic.Int32
+	s := start(t, Config{Listen: reserved(t), StreamsOnly: true}, rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+		requests.Add(1)
+		return library(from, request)
+	}))
+	addr, _ := tcpAddr(s.Addrs()[0])
+	mute, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
+	must(t, err)
+	defer mute.Close()
+	c := client(t)
+	must(t, fetch(c, contact(s), 10))
+	c.Close() // which waits for the trial
+	if requests.Load() != 1 || !c.datagrams.Peers.NoDatagrams.Load() {
+		t.Errorf("after %d requests, it has turned to streams: %v", requests.Load(), c.datagrams.Peers.NoDatagrams.Load())
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -91,6 +90,7 @@ func TestASharedConnectionOnWhichNothingIsAnsweredIsGivenUp(t *testing.T) {
 
 // On a slow line a handshake takes over a second. The connection that reads have left behind may have died unnoticed.
 func TestAWriteDoesNotGiveUpASlowDialForADeadConnection(t *testing.T) {
+	slow.EvenIfShort(t)
 	var u tunnel
 	c, to := start(t, Config{StreamsOnly: true}, nil), u.front(t, server(t, library))
 	must(t, fetch(c, to, 1000))
@@ -149,9 +149,6 @@ func TestAWriteWhoseDialIsRefusedFindsTheLiveOneOfTwoConnections(t *testing.T) {
 // A write begins with a request of the class of reads, which goes on the stream that an earlier read has left open.
 func TestAnOpenStreamOnADeadConnectionGivesWayToALiveOne(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-230") {
-		return
-	}
 	var dying tunnel
 	c, key := start(t, Config{Listen: []string{anyTCP}, StreamsOnly: true}, library), proof.NewSecret()
 	member := proof.Contact{ID: key.Key(), Addrs: []string{"/ip4/127.0.0.1/tcp/1"}}

@@ -79,6 +79,9 @@ func fill(v reflect.Value, path string) {
 			fill(v.Index(i), fmt.Sprint(path, i))
 		}
 	case reflect.Pointer:
+		if strings.HasSuffix(path, ".From.From") { // a chain of grants must end
+			return
+		}
 		v.Set(reflect.New(v.Type().Elem()))
 		fill(v.Elem(), path)
 	case reflect.Interface:

@@ -13,7 +13,7 @@ func init() {
 	define[ListFiled](140, Read, small)
 	define[Filed](141, Read, large)
 	define[AskStatus](92, Read, small)
-	define[Status](93, Read, 128*small)
+	define[Status](93, Read, 512*small)
 	define[AskParts](98, Repair, small)
 	define[Parts](99, Repair, 4*small)
 }
@@ -65,8 +65,8 @@ type AskStatus struct{}
 
 func (*AskStatus) Code(*codec.Coder) {}
 
-// MaxSeats bounds the seats in a Status.
-const MaxSeats = 1024
+// MaxSeats bounds the seats in a Status. The ledger gives a peer more only if nobody else can take them.
+const MaxSeats = 4096
 
 // MaxHoles bounds the lost proofs that a Status names.
 const MaxHoles = 64

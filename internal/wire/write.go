@@ -38,6 +38,12 @@ func (m *MayWrite) Code(c *codec.Coder) {
 // A Permit says that a member has nothing against a write, for now.
 type Permit struct {
 	Standing
+	Limited bool // the writer's grant is for some names only, so it should ask again for the next
+}
+
+func (m *Permit) Code(c *codec.Coder) {
+	m.Standing.Code(c)
+	c.Bool(&m.Limited)
 }
 
 // Reserve is the first round of a conditional write.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of folders and moves, on the real programs.
+**Found by.** A trial of folders and moves, on the real programs.
 
 **How it showed.** A flag had been on, off, on and off, and was moved. In the old network it was then put on again, and pruned to that write. The next `move` exited with 0, and the new network went on serving "off" as fresh. A deletion was lost in the same way. The same happened with no write between the runs, if the first reached only members that had missed the last write. With content that did not repeat, the second run reported a conflict that there was not.
 A test then showed a sibling. A run that was shown fewer revisions than the one before could write an older revision above the newest that had been moved.

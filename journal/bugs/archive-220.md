@@ -2,7 +2,7 @@
 
 Status: fixed, and amended by [archive-244](archive-244.md). It is what [archive-211](archive-211.md) had left.
 
-**Found by.** The developer who gave the random histories back the case that [archive-215](archive-215.md) names.
+**Found by.** The work that gave the random histories back the case that [archive-215](archive-215.md) names.
 
 **How it showed.** A run that had accepted a short list was killed while it wrote drafts over the owner's put. In about a quarter of such histories, the next run left a draft on top. It either reported a conflict, or succeeded, if it was shown no more than had been moved.
 

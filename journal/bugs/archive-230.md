@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the clients, on the real programs.
+**Found by.** A trial of the clients, on the real programs.
 
 **How it showed.** The owner added a folder in the new network, and then ran `move`. That exited with 4 over the list of folders, and `ls` showed only the new folder. After the owner had put the old list, as the guide advised, `move` exited with 0 and `ls` showed only the old folders. Both lists were called fresh.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-220](archive-220.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A run was killed while it wrote drafts over the owner's puts. The next reached only members that had never had those blocks. It exited with 4 and named none of them, and strict reads went on giving the drafts.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It came with the fix of [archive-243](archive-243.md).
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A run with `--accept-gap` was killed while it wrote drafts over the owner's puts. The next run, without the flag, exited with 4 and left the drafts on top.
 

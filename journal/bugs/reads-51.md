@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the client, on the real programs.
+**Found by.** A trial of the client, on the real programs.
 
 **How it showed.** A block had 45,000 revisions on a healthy network. `log` and `prune` exited with 4 after ten seconds, and `?log` gave 503.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the promises, on the real programs.
+**Found by.** A trial of the promises, on the real programs.
 
 **How it showed.** One member's disk took no writes. `prune` succeeded and `log` no longer listed the revisions, but `get --revision` returned one of them in 43 reads of 43.
 

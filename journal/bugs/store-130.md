@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [store-121](store-121.md) had left. [store-131](store-131.md) has since replaced this fix and its test.
 
-**Found by.** A tester of the operator's tools, on the real programs.
+**Found by.** A trial of the operator's tools, on the real programs.
 
 **How it showed.** `b1b6fac` had left a prune half done, and had compacted its stores. At the upgrade one peer of seven rebuilt its index, which was damaged, or deleted, or on a disk with no free inodes. `move` then exited with 4 whatever it was given, over a revision that the owner had asked to drop.
 

@@ -2,7 +2,7 @@
 
 Status: fixed, and amended by [verdict-161](verdict-161.md).
 
-**Found by.** The tester of the operator's tools, on the real programs.
+**Found by.** The trial of the operator's tools, on the real programs.
 
 **How it showed.** One block rotted at every member, and then 1,200 other revisions did. Their owner wrote those again and pruned them. `findings` then had no open loss, and the verdict was `degraded`, though the first block could not be read and nobody had acknowledged that. It broke P76 and P79.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of folders, on the real programs.
+**Found by.** A trial of folders, on the real programs.
 
 **How it showed.** All seven members of a cohort left, each with a limit on its bandwidth. `where` called 17 of 300 files lost and none unknown, and those that were tried could be restored at once.
 

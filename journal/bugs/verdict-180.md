@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the core, on the real programs.
+**Found by.** A trial of the core, on the real programs.
 
 **How it showed.** The only good copies of 400 blocks were on a member that was off, and the stewards acknowledged their loss. The member returned and all were repaired, but `findings` went on listing 144 as lost. One of those then rotted at every member, and the verdict was only `degraded`.
 

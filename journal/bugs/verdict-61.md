@@ -1,6 +1,6 @@
 # verdict-61: One member can hold up `where` again for each block of a folder
 
-Status: open. It costs time, and the answer is true. One fix was built and given up, and two more were only weighed.
+Status: fixed.
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
@@ -12,13 +12,10 @@ So one member that claims lost chunks, and takes 24 s to send nothing, adds abou
 Since [verdict-103](verdict-103.md) a member that ends its wait by saying that it is busy is asked once more, so it can double that.
 Two such members have held up the search for one block for 126 s in made-up time, since each answer begins the wait again and a copy that stalls is asked for once more.
 
-**Fix.** None yet. The one that was built gave each member 31 s of lateness for the whole search. An answer was late by what it took, after the others', beyond 3 s and the time that a third of 1 Mbit/s needs for its size. Waits that overlapped counted once.
+**Fix.** Each member has [a budget of lateness](../check.md#late-members) that grows as the search goes on, and lists are read in the background. An earlier attempt gave each member 31 s of lateness for the whole search. An answer was late by what it took, after the others', beyond 3 s and the time that a third of 1 Mbit/s needs for its size. Waits that overlapped counted once.
 That passed the marked test, and a search through 40 compressed files on real processes, with one member on an otherwise idle uplink of 1 Mbit/s. But in made-up time it dropped an honest member whose answers each queue for 8.4 s, which is what that line needs to send one mebibyte to another reader.
 The member was shown as a holder of 6 blocks of 100, and called too slow for the rest. The asker cannot tell such a member from one that waits on purpose, so this would trade lost time for a wrong answer. It also left a liar 3 s for each block, and its 12 s to show a later term.
-The most promising is to get lists by an ordinary read, and check their holders in the background. Every block would then cost a third of a second at most. But 128 checks that each fetch seven copies could crowd a slow line, and checks of proofs alone would show less than today's. That needs trials on shaped lines.
 
-**Cost.** None.
+**Cost.** An honest member whose every answer queues for seconds is heard only now and then. For the other blocks it is said to be too slow, and their files are listed as short of copies.
 
-**Test.** `TestOneMemberCannotHoldUpWhereAgainForEachBlock` in `internal/protocol/survey` is marked.
-
-**Meanwhile.** A member that answers slowly on purpose can make `where` take about 40 s, and two such members about two minutes, for one block, for each large file of a folder, and for each chunk that only one or two members hold or claim to hold, which can add up to hours; `--timeout 5s` cuts that to about 5 s, but it can then fail, and on a slow line it also leaves out honest members.
+**Test.** `TestOneMemberCannotHoldUpWhereAgainForEachBlock` in `internal/protocol/survey`.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
-	"strings"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
@@ -78,15 +76,18 @@ func (cmd *putCommand) Run(g *globals) error {
 	ctx := interruptible()
 	return g.connect(func(c *client.Client) error {
 		a := archive.New(c, g.timeout())
-		put := a.PutBlock
-		if cmd.Replace || cmd.IfAbsent {
-			put = a.Replace
-		}
-		b, old, err := put(ctx, cmd.Name, func() (*client.Block, error) {
+		put := func(approve func() error) (*client.Block, error) {
 			ctx, cancel := g.bound(ctx)
 			defer cancel()
-			return c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
-		})
+			return c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent, Approve: approve})
+		}
+		var b *client.Block
+		var old archive.Predecessor
+		if cmd.Replace || cmd.IfAbsent {
+			b, old, err = a.Replace(ctx, cmd.Name, func() (*client.Block, error) { return put(nil) })
+		} else {
+			b, old, err = a.PutBlock(ctx, cmd.Name, put)
+		}
 		if err != nil {
 			return adviseReplace(err)
 		}
@@ -192,62 +193,6 @@ func gapAfter(r proof.Revision) string {
 	return fmt.Sprintf("%v: revisions after %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, r)
 }
 
-type logCommand struct {
-	Name string `arg:"" help:"The block's name."`
-	caveatFlag
-}
-
-func (cmd *logCommand) Run(ctx context.Context, g *globals) error {
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
-		history, err := c.Log(ctx, cmd.Name)
-		if err != nil {
-			return err
-		}
-		warnOfHistory(history)
-		return cmd.delivered(g.printHistory(history, history[0].Settled), client.LogCaveat(history))
-	})
-}
-
-// warnOfHistory says what is not known about a block's list of revisions.
-func warnOfHistory(history []*client.Block) {
-	warnOfListGap(history)
-	if !history[0].Settled {
-		warn("this list is unconfirmed: each revision in it is proven, but others may be missing, newer or older")
-	}
-	for _, b := range history {
-		for _, doubt := range doubtsOf(&client.Block{Revision: b.Revision, Fresh: true, Anchored: b.Anchored, Undated: b.Undated, Forked: b.Forked}, revision{}) {
-			warn("%s", doubt)
-		}
-	}
-}
-
-// warnOfListGap says so if lost terms may have held revisions that a block's list lacks.
-func warnOfListGap(history []*client.Block) {
-	if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
-		warnOfGap(history[i].Revision)
-	} else if oldest := history[len(history)-1]; oldest.ListGap {
-		warn("%v: revisions before %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, oldest.Revision)
-	}
-}
-
-// printHistory marks each revision as unconfirmed if the list that it comes from is.
-// If that list has a gap, the oldest says so, even if it was written since.
-func (g *globals) printHistory(history []*client.Block, confirmed bool) error {
-	type result struct {
-		revisionResult
-		Unconfirmed bool `json:"unconfirmed,omitempty"`
-		Unanchored  bool `json:"unanchored,omitempty"`
-		Forked      bool `json:"forked,omitempty"`
-	}
-	results, lines := make([]result, len(history)), make([]string, len(history))
-	for i, b := range history {
-		results[i] = result{resultOf(b), !confirmed, b.Unanchored(), b.Forked}
-		results[i].Gap = b.Gap || b.ListGap && i == len(history)-1
-		lines[i] = results[i].String()
-	}
-	return g.print(results, "%s", strings.Join(lines, "\n"))
-}
-
 type deleteCommand struct {
 	Name string `arg:"" help:"The block's name."`
 	// IfRevision makes the delete conditional, as it does a put. See [client.PutOptions].
@@ -255,8 +200,8 @@ type deleteCommand struct {
 	proofFlag
 }
 
-func (cmd *deleteCommand) Run(ctx context.Context, g *globals) error {
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+func (cmd *deleteCommand) Run(whole context.Context, g *globals) error {
+	return g.call(whole, func(ctx context.Context, c *client.Client) error {
 		b, err := c.Delete(ctx, cmd.Name, client.PutOptions{IfRevision: cmd.IfRevision.Revision})
 		if err != nil {
 			return err
@@ -264,7 +209,10 @@ func (cmd *deleteCommand) Run(ctx context.Context, g *globals) error {
 		if err := cmd.export(b); err != nil {
 			return err
 		}
-		defer g.warnOfChunks(ctx, c, cmd.Name)
+		if history, err := c.Log(ctx, cmd.Name); err == nil && len(history) == 1 {
+			warn(`there was nothing named %q; "lanternpost ls --blocks" lists the names`, cmd.Name)
+		}
+		defer g.tendOrWarn(whole, c, cmd.Name)
 		return g.print(resultOf(b), "deleted at revision %v", b.Revision)
 	})
 }
@@ -276,10 +224,13 @@ type pruneCommand struct {
 	// then prunes nothing. Give it first if you are unsure of --keep-from. No journal entry covers the choice;
 	// journal/bugs/archive-46.md and journal/bugs/archive-60.md are about its warnings.
 	DryRun bool `short:"n" help:"List the revisions that would go, and change nothing."`
+	recoveryFlag
 }
 
-func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+func (cmd *pruneCommand) Run(whole context.Context, g *globals) error {
+	return cmd.connect(whole, g, func(c *client.Client) error {
+		ctx, cancel := g.bound(whole)
+		defer cancel()
 		history, err := c.Log(ctx, cmd.Name)
 		if err != nil {
 			return err
@@ -302,20 +253,24 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 		if cmd.DryRun && g.JSON && kept == len(history) && (gap || !history[0].Settled) {
 			return errSeemsEmpty("the list of revisions that would go", gap)
 		} else if cmd.DryRun {
-			defer g.warnOfChunks(ctx, c, cmd.Name)
 			return g.printHistory(history[kept:], history[0].Settled)
 		}
 		b, err := c.Prune(ctx, cmd.Name, cmd.KeepFrom.Revision)
 		if err != nil {
 			return err
 		}
-		defer g.warnOfChunks(ctx, c, cmd.Name)
+		defer g.tendOrWarn(whole, c, cmd.Name)
 		pruned := len(history) - kept
 		b.Gap = b.Gap || gap
+		fate := `; they are hidden, and "lanternpost gc" erases them after the retention, unless you cancel`
+		if b.Erases() {
+			fate = ""
+		}
 		return g.print(struct {
 			revisionResult
-			Pruned int `json:"pruned"`
-		}{resultOf(b), pruned}, "pruned %d revisions, by the order in revision %v", pruned, b.Revision)
+			Pruned int  `json:"pruned"`
+			Erased bool `json:"erased"`
+		}{resultOf(b), pruned, b.Erases()}, "pruned %d revisions, by the order in revision %v%s", pruned, b.Revision, fate)
 	})
 }
 

@@ -55,8 +55,8 @@ type nodeFlags struct {
 	// Metrics gives the figures for alerts, and a peer's dashboard. The gain was not measured. It is off because the listener has
 	// no password, and each look at the dashboard costs the network a little. Give it a loopback address when somebody watches the
 	// node, as the units in contrib/systemd do. See journal/dashboard.md, which covers the dashboard's cost and not this flag.
-	Metrics  *string    `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
-	LogLevel slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error."`
+	Metrics  *string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
+	LogLevel *slog.Level `placeholder:"LEVEL" help:"debug, info, warn or error (default: info)."`
 	hostFlag
 }
 
@@ -76,10 +76,11 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, reach func(dir string) 
 	if g.Home == "" {
 		return badInput("a node needs a folder of its own: give --home")
 	}
-	n := node{log: g.logger(f.LogLevel), metrics: newRegistry()}
+	n := node{metrics: newRegistry()}
 	if n.reach, err = reach(g.Home); err != nil {
 		return err
 	}
+	n.log = g.logger(n.reach.LogLevel)
 	listen := n.reach.Listen
 	if len(listen) == 0 {
 		listen = []string{defaultListen}
@@ -207,7 +208,11 @@ func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error
 func (cmd *gatewayCommand) cacheBytes() int { return max(cmd.CacheMiB, 0) << 20 }
 
 func (cmd *gatewayCommand) openClient(dir string) (*client.Client, error) {
-	return client.OpenCached(dir, cmd.cacheBytes()/4)
+	c, err := client.OpenCached(dir, cmd.cacheBytes()/4)
+	if err == nil {
+		c.Network().HoldDirectory()
+	}
+	return c, err
 }
 
 // listenHTTP also returns the URL at which this machine reaches the listener.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -65,17 +66,6 @@ func (g *globals) withArchive(f func(*archive.Archive) error) error {
 	return g.connect(func(c *client.Client) error { return f(archive.New(c, g.timeout())) })
 }
 
-// warnOfChunks says what deleting or pruning a folder leaves behind. It asks cohorts that
-// the command did not need, so it comes last, when the work is done and the result is printed.
-func (g *globals) warnOfChunks(ctx context.Context, c *client.Client, name string) {
-	const left = "only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota"
-	if added, err := archive.New(c, g.timeout()).Added(ctx, name); added {
-		warn("%q is a folder, and %s", name, left)
-	} else if err != nil {
-		warn("could not find out whether %q has held a folder; if it has, %s; the list of folders gave: %v", name, left, err)
-	}
-}
-
 // replacement returns the warning, if any, for a folder or else a block that has
 // been saved under a name. It is seldom meant to take the place of the other kind.
 func replacement(name string, old archive.Predecessor, folder bool) string {
@@ -130,18 +120,23 @@ func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*
 		if err != nil {
 			return err
 		}
-		warnOfDoubts(folder.Block, v.Revision)
-		if err := v.limit(folder); err != nil {
-			return err
-		}
-		if err = f(folder); errors.Is(err, archive.ErrInflated) {
-			err = fmt.Errorf("%w; if you trust it, say how many to allow with --max-folders", err)
-		}
-		if err != nil && folder.Block.Gap && !errors.Is(err, client.ErrGap) {
-			err = fmt.Errorf("%w; %w", err, client.ErrGap)
-		}
-		return err
+		return v.use(folder, f)
 	})
+}
+
+// use warns of a folder's caveats, and runs f.
+func (v versionFlag) use(folder *archive.Folder, f func(*archive.Folder) error) (err error) {
+	warnOfDoubts(folder.Block, v.Revision)
+	if err := v.limit(folder); err != nil {
+		return err
+	}
+	if err = f(folder); errors.Is(err, archive.ErrInflated) {
+		err = fmt.Errorf("%w; if you trust it, say how many to allow with --max-folders", err)
+	}
+	if err != nil && folder.Block.Gap && !errors.Is(err, client.ErrGap) {
+		err = fmt.Errorf("%w; %w", err, client.ErrGap)
+	}
+	return err
 }
 
 // limit applies --max-folders. A manifest that counts its folders and links is held to that count in any case.
@@ -191,6 +186,7 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			Skipped:   func(path string) { warn("skipped %q: not a file, folder or link", path) },
 			Unmatched: func(pattern string) { warn("--exclude %q matches nothing, so it leaves nothing out", pattern) },
 		}
+		o.Stamps = filepath.Join(dir, "stamps", fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, g.Collection, cmd.Name))))
 		if cmd.DryRun && !g.JSON {
 			o.Added = func(e archive.Entry) { fmt.Println(entryLine(e)) }
 		}
@@ -211,10 +207,9 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			Uploaded   int64 `json:"uploaded"` // bytes of files, before compression
 			Diverted   int64 `json:"diverted_chunks,omitempty"`
 			Unlisted   bool  `json:"unlisted,omitempty"`
-			ListGap    bool  `json:"list_gap,omitempty"`
 			HardLinks  int64 `json:"hard_links_not_kept,omitempty"`
 			Attributes int64 `json:"attributes_not_kept,omitempty"`
-		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.ListGap && !cmd.MendList, folder.Unkept.HardLinks.Count, folder.Unkept.Attributes.Count}
+		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.Unkept.HardLinks.Count, folder.Unkept.Attributes.Count}
 		warnOfAdd(folder, progress)
 		if folder.TitleUnsure {
 			warn("the last revision of %q could not be read, so its title is taken to be %q; if that is wrong, add it again with --title", cmd.Name, folder.Title)
@@ -263,8 +258,6 @@ func (cmd *addCommand) seeToList(ctx context.Context, a *archive.Archive, folder
 		if err := a.MendList(ctx); err != nil {
 			return fmt.Errorf("revision %v is saved, but could not %v", folder.Block.Revision, err) // not wrapped: something was written
 		}
-	} else if folder.ListGap {
-		warn("the list of folders has a gap, and may have lost other names; %s", mendListAdvice)
 	}
 	return nil
 }
@@ -291,14 +284,14 @@ func encloses(outer, path string) bool {
 	return false
 }
 
-// folderOverQuota replaces the members' advice to delete and prune, which frees none of a folder's chunks.
+// folderOverQuota replaces the members' advice with what suits an add that has stopped half way.
 func folderOverQuota(err error) error {
 	class := client.ErrForbidden
 	if errors.Is(err, client.ErrUnknown) {
 		class = client.ErrUnknown
 	}
 	reason, _, _ := strings.Cut(err.Error()[max(strings.Index(err.Error(), wire.ErrQuota.Error()), 0):], ";")
-	return fmt.Errorf(`%w: %s; the chunks that were uploaded stay and count, and deleting a folder frees none; `+
+	return fmt.Errorf(`%w: %s; the chunks that were uploaded stay and count until gc frees them; `+
 		`have the quota raised, run "lanternpost register" with the new invitation, and run this command again to resume`, class, strings.ReplaceAll(reason, `"`, ""))
 }
 
@@ -343,18 +336,28 @@ func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
 }
 
 type receiptCommand struct {
-	Name   string `arg:"" help:"The name that the folder was added under."`
+	Name   string `arg:"" help:"The name that the folder was added under, or s3/BUCKET/KEY."`
 	Output string `short:"o" required:"" placeholder:"FILE" help:"The file to write."`
 	versionFlag
 }
 
 func (cmd *receiptCommand) Run(ctx context.Context, g *globals) error {
-	return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
+	return g.withArchive(func(a *archive.Archive) error {
+		folder, err := a.OpenForReceipt(ctx, cmd.Name, client.GetOptions{Revision: cmd.Revision.Revision})
+		if err != nil {
+			return err
+		}
+		return cmd.use(folder, cmd.write(ctx, g))
+	})
+}
+
+func (cmd *receiptCommand) write(ctx context.Context, g *globals) func(*archive.Folder) error {
+	return func(folder *archive.Folder) error {
 		if err := writeReceipt(ctx, folder, cmd.Output); err != nil {
 			return err
 		}
 		return g.print(describeFolder(folder), "wrote the receipt for revision %v to %s", folder.Block.Revision, cmd.Output)
-	})
+	}
 }
 
 func writeReceipt(ctx context.Context, folder *archive.Folder, path string) error {

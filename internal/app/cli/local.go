@@ -11,6 +11,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -58,13 +59,18 @@ func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) err
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	token := invitation(n, record.Offer{For: record.ForCollections, QuotaBytes: localQuotaBytes})
+	replaced := false
 	register := func(ctx context.Context) error {
-		if err := c.Network().Register(ctx, n.Owner, token); !errors.Is(err, client.ErrConflict) {
+		if r, err := c.Registration(ctx); err == nil && r.Owner != n.Owner.Key() {
+			replaced = true // so the home's key can try no write
+			return nil
+		}
+		if _, _, err := register(ctx, c, token, home.RecoveryPath(n.Dir), nil); !errors.Is(err, client.ErrConflict) {
 			return err
 		}
 		return nil // it has a larger quota already, or none
 	}
-	if err := insist(ctx, register); err != nil {
+	if err := insist(ctx, register); err != nil || replaced {
 		return err
 	}
 	var working []proof.Prefix

@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"text/tabwriter"
@@ -15,7 +12,7 @@ import (
 )
 
 type lsCommand struct {
-	Name   string `arg:"" optional:"" help:"A folder whose files to list."`
+	Name   string `arg:"" optional:"" help:"A folder whose files to list, or FOLDER/PATH for a part of it."`
 	Blocks bool   `help:"List every block by name, with its revision and size. A folder counts as one block, its manifest."`
 	Prefix string `placeholder:"P" help:"With --blocks, only names that begin with this. Those under .lanternpost/ are left out unless it begins with that."`
 	versionFlag
@@ -33,11 +30,8 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 		return badInput("--prefix needs --blocks")
 	}
 	if cmd.Name != "" {
-		return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
-			if g.JSON {
-				return cmd.listFilesAsJSON(ctx, folder)
-			}
-			return listFiles(ctx, folder)
+		return cmd.deliverEntry(ctx, g, cmd.Name, "", cmd.caveatFlag, func(folder *archive.Folder, from archive.Entry) error {
+			return cmd.listFiles(ctx, g, folder, from)
 		})
 	}
 	if !cmd.Revision.IsZero() {
@@ -54,9 +48,9 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 }
 
 // doubts returns a folder's caveats, or nil if there is nothing to beware of.
-func (cmd *lsCommand) doubts(folder *archive.Folder) *caveats {
+func (v versionFlag) doubts(folder *archive.Folder) *caveats {
 	c := describeFolder(folder).caveats
-	if (c.Fresh || !cmd.Revision.IsZero()) && (c.Anchored || c.Undated) && !c.Forked && !c.Gap {
+	if (c.Fresh || !v.Revision.IsZero()) && (c.Anchored || c.Undated) && !c.Forked && !c.Gap {
 		return nil
 	}
 	return c
@@ -69,7 +63,7 @@ func warnOfList(list *archive.List) {
 		warn("this list is unconfirmed: too few members answered, and folders may be missing from it")
 	}
 	for _, name := range list.Unread {
-		warn("%q is left out: its newest revision may have been lost", name)
+		warn("%q is left out: its newest revision may have been lost; add it again, or delete it", name)
 	}
 	for _, name := range list.Unanswered {
 		warn("%q is left out: its newest revision could not be read", name)
@@ -131,34 +125,11 @@ func describeEntry(e archive.Entry, doubts *caveats) entryResult {
 	return entryResult{e.Path, e.Kind, e.Size, jsonTime(e.Modified), e.SHA256, e.Target, exact(e.Path), exact(e.Target), doubts}
 }
 
-// listFiles prints as it goes, so that a tree of any size takes no memory.
-func listFiles(ctx context.Context, folder *archive.Folder) error {
-	out := bufio.NewWriter(os.Stdout)
-	err := folder.Walk(ctx, func(e archive.Entry) error {
-		_, err := fmt.Fprintln(out, entryLine(e))
-		return err
-	})
-	return errors.Join(err, out.Flush())
-}
-
-// listFilesAsJSON leaves the list open if it fails part of the way, so that it cannot pass for whole.
-func (cmd *lsCommand) listFilesAsJSON(ctx context.Context, folder *archive.Folder) error {
-	out := bufio.NewWriter(os.Stdout)
-	defer out.Flush()
-	separator, doubts := "[", cmd.doubts(folder)
-	err := folder.Walk(ctx, func(e archive.Entry) error {
-		out.WriteString(separator)
-		separator = ","
-		return json.NewEncoder(out).Encode(describeEntry(e, doubts))
-	})
-	switch empty := separator == "["; {
-	case err != nil:
-		return err
-	case empty && cmd.Revision.IsZero() && !folder.Block.Fresh:
-		return errSeemsEmpty(fmt.Sprintf("%q", folder.Name), folder.Block.Gap)
-	case empty:
-		out.WriteString("[")
+func (cmd *lsCommand) listFiles(ctx context.Context, g *globals, folder *archive.Folder, from archive.Entry) error {
+	out, doubts := g.newList(), cmd.doubts(folder)
+	err := folder.WalkFrom(ctx, from, func(e archive.Entry) error { return out.add(describeEntry(e, doubts), entryLine(e)) })
+	if err == nil && g.JSON && out.count == 0 && cmd.Revision.IsZero() && !folder.Block.Fresh {
+		err = errSeemsEmpty(fmt.Sprintf("%q", folder.Name), folder.Block.Gap)
 	}
-	out.WriteString("]\n")
-	return out.Flush()
+	return out.end(err)
 }

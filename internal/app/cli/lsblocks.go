@@ -12,9 +12,6 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// blocksPerPage makes the round trips of a long listing few, and takes a few megabytes.
-const blocksPerPage = 10_000
-
 type listedBlock struct {
 	Name        string         `json:"name"`
 	Revision    proof.Revision `json:"revision"`
@@ -44,30 +41,18 @@ func (cmd *lsCommand) listBlocks(ctx context.Context, g *globals, c *client.Clie
 		separator = ","
 		_ = json.NewEncoder(out).Encode(last) // the next flush reports a failure to write
 	}
-	hidden := func(name string) bool { return archive.IsReserved(name) && !archive.IsReserved(cmd.Prefix) }
-	for o, more := (client.ListOptions{Prefix: cmd.Prefix, Limit: blocksPerPage}), true; more; {
-		pageCtx, cancel := client.WithTimeout(ctx, g.timeout())
-		page, err := c.List(pageCtx, o)
-		if cancel(); err != nil {
-			return err
+	ofList, err := archive.New(c, g.timeout()).EachBlock(ctx, cmd.Prefix, func(e client.Entry, sofar client.Caveat) error {
+		caveat = caveat.And(sofar).And(client.Caveat{Forked: e.Forked, Unanchored: e.Unanchored})
+		printLast()
+		last = &listedBlock{Name: e.Name, Revision: e.Revision, Size: e.Size, Forked: e.Forked, Unanchored: e.Unanchored}
+		for _, doubt := range doubtsOf(&client.Block{Revision: e.Revision, Fresh: true, Anchored: !e.Unanchored, Forked: e.Forked}, revision{}) {
+			warn("%q: %s", e.Name, doubt)
 		}
-		caveat = caveat.And(client.Caveat{Unconfirmed: page.Caveat.Unconfirmed, Gap: page.Caveat.Gap})
-		for _, e := range page.Entries {
-			if !hidden(e.Name) {
-				printLast()
-				last = &listedBlock{Name: e.Name, Revision: e.Revision, Size: e.Size, Forked: e.Forked, Unanchored: e.Unanchored}
-				caveat = caveat.And(client.Caveat{Forked: e.Forked, Unanchored: e.Unanchored})
-				for _, doubt := range doubtsOf(&client.Block{Revision: e.Revision, Fresh: true, Anchored: !e.Unanchored, Forked: e.Forked}, revision{}) {
-					warn("%q: %s", e.Name, doubt)
-				}
-			}
-		}
-		if o.After, more = page.Next, page.Next != ""; hidden(o.After) {
-			o.After = archive.AfterReserved
-		}
-		if err := out.Flush(); err != nil {
-			return err
-		}
+		_, failed := out.Write(nil) // it keeps the error of any earlier write
+		return failed
+	})
+	if caveat = caveat.And(ofList); err != nil {
+		return err
 	}
 	if caveat.Gap {
 		warn("%v: blocks may be missing from this list, or out of date; see \"lanternpost findings\"", client.ErrGap)
@@ -85,4 +70,18 @@ func (cmd *lsCommand) listBlocks(ctx context.Context, g *globals, c *client.Clie
 		out.WriteString("[]\n")
 	}
 	return cmd.delivered(out.Flush(), caveat)
+}
+
+type acceptGapsCommand struct{}
+
+func (*acceptGapsCommand) Run(ctx context.Context, g *globals) error {
+	return g.connect(func(c *client.Client) error {
+		accepted, err := c.AcceptGaps(ctx)
+		if err != nil {
+			return err
+		} else if !accepted {
+			return g.print(map[string]bool{"accepted": false}, "no cohort has a gap")
+		}
+		return g.print(map[string]bool{"accepted": true}, "listings of blocks no longer report the gaps so far")
+	})
 }

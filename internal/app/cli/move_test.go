@@ -1,50 +1,26 @@
 package cli
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
-	"lanternpost.org/lanternpost/proof"
-	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
 func TestAcceptingAHandoverAcceptsNoOtherDoubt(t *testing.T) {
 	handover := survey.Doubt{Handover: true}
 	for i, tc := range []struct {
-		cmd     moveCommand
+		cmd     importFlags
 		salvage client.Salvage
 		ok      bool
 	}{
-		{moveCommand{AcceptGap: true}, client.Salvage{Unsure: []survey.Doubt{handover}}, false},
-		{moveCommand{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover}}, true},
-		{moveCommand{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover, {}}}, false},
-		{moveCommand{AcceptHandover: true}, client.Salvage{Gaps: []survey.Doubt{{}}}, false},
+		{importFlags{AcceptGap: true}, client.Salvage{Unsure: []survey.Doubt{handover}}, false},
+		{importFlags{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover}}, true},
+		{importFlags{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover, {}}}, false},
+		{importFlags{AcceptHandover: true}, client.Salvage{Gaps: []survey.Doubt{{}}}, false},
 	} {
-		if err := tc.cmd.judge(&tc.salvage, 0, 0); (err == nil) != tc.ok {
+		if err := tc.cmd.judge("", &tc.salvage, new(importOutcome)); (err == nil) != tc.ok {
 			t.Errorf("case %d: %v", i, err)
-		}
-	}
-}
-
-func TestAMoveFindsTheBlocksThatAnEarlierRunBegan(t *testing.T) {
-	net := prooftest.New(5, 7)
-	cohort, cmd := net.Seat(proof.Prefix{}), &moveCommand{Proofs: t.TempDir()}
-	salvage := new(client.Salvage)
-	for seq, name := range []string{"unshown", "unshown", "shown"} {
-		v, err := net.Verifier().Verify(cohort.Prove(cohort.Propose(name, uint64(1+seq), nil)), net.Now)
-		if err = errors.Join(err, cmd.keep(v), os.WriteFile(filepath.Join(cmd.Proofs, "junk.proof"), nil, 0o644)); err != nil {
-			t.Fatal(err)
-		}
-		salvage.Blocks = [][]*client.Remnant{{{Verified: v}}}
-	}
-	for collection, want := range map[proof.Key][]string{net.Owner.Key(): {"unshown"}, {1}: nil} {
-		if got, err := cmd.begunBefore(collection, salvage); err != nil || !slices.Equal(got, want) {
-			t.Errorf("got %q, and the error %v; want %q", got, err, want)
 		}
 	}
 }

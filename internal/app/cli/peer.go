@@ -6,22 +6,16 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/dashboard"
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
-
-// The leave command and the peer talk through the home, so only the peer's
-// owner can make it leave: one sends leaveSignal to whoever holds the lock, and
-// the other writes home.LeftPath or home.UnaccountedPath before it ends.
-const leaveSignal = syscall.SIGUSR1
 
 type peerFlags struct {
 	nodeFlags
@@ -77,7 +71,7 @@ type peerCommand struct {
 
 // Help is shown by --help.
 func (*peerFlags) Help() string {
-	return "A peer remembers its limits and how it is reached, until other flags are given. " +
+	return "A peer's home is ~/.lanternpost/peer, unless --home names another. It remembers each flag until it is given another value. " +
 		"To go back to a default, give a flag an empty value, as in --metrics=, or give --no-port-mapping=false."
 }
 
@@ -86,7 +80,7 @@ func (cmd *peerCommand) Run(ctx context.Context, g *globals) error {
 }
 
 type joinCommand struct {
-	Invitation string `arg:"" help:"From \"lanternpost invite peer\"."`
+	Invitation string `arg:"" help:"From \"lanternpost invite peer\", or a file that has it."`
 	peerFlags
 }
 
@@ -94,15 +88,25 @@ func (cmd *joinCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.serve(ctx, g, cmd.Invitation)
 }
 
-func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) error {
+func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) (err error) {
+	if err := g.defaultToPeersHome(); err != nil {
+		return err
+	}
+	if invitation != "" {
+		if invitation, err = g.takeInvitation(invitation, record.ForPeers); err != nil {
+			return err
+		}
+	} else if _, err := home.Genesis(g.Home); g.Genesis == "" && errors.Is(err, home.ErrNoGenesis) {
+		return fmt.Errorf(`%w; run "lanternpost join INVITATION" first, or name the peer's folder with --home`, err)
+	}
 	// Before the home is locked, for from then on the signal may come.
 	leave := make(chan os.Signal, 1)
-	signal.Notify(leave, leaveSignal)
+	system.Leave.Notify(leave)
 	return f.run(ctx, g, f.reach, func(n node) (err error) {
-		if invitation != "" {
-			if err := checkInvitation(invitation, n.genesis, record.ForPeers); err != nil {
-				return err
-			}
+		if kept := home.Invitation(n.dir); invitation == "" {
+			invitation = kept // the peer may have been stopped before it was admitted
+		} else if invitation != kept {
+			_ = home.SetInvitation(n.dir, invitation) // a peer on a full disk must start all the same
 		}
 		if err := errors.Join(removeIfThere(home.LeftPath(n.dir)), removeIfThere(home.UnaccountedPath(n.dir))); err != nil {
 			return err
@@ -110,7 +114,7 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 		if _, err := os.Stat(home.LeavingPath(n.dir)); err == nil {
 			n.log.Warn("this peer was told to leave, and goes on leaving; to stay, stop it and delete the file", "file", home.LeavingPath(n.dir))
 			select {
-			case leave <- leaveSignal:
+			case leave <- nil:
 			default:
 			}
 		}
@@ -144,8 +148,27 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 		if reader != nil {
 			n.web.Handle("GET /", dashboard.New(ctx, dashboard.Config{Client: reader.Client(proof.Secret{}, nil), Peer: p.Usage, Timeout: g.timeout()}))
 		}
+		go forgetInvitation(ctx, p, n.dir)
 		return runPeer(ctx, p, n.dir, leave)
 	})
+}
+
+// forgetInvitation deletes the kept invitation once it has served, since it may admit others too.
+func forgetInvitation(ctx context.Context, p *peer.Peer, dir string) {
+	for !p.Admitted() {
+		if pause(ctx, pollInterval) != nil {
+			return
+		}
+	}
+	_ = os.Remove(home.InvitationPath(dir)) // usually there is none
+}
+
+// defaultToPeersHome gives a peer a home of its own, if none was named.
+func (g *globals) defaultToPeersHome() (err error) {
+	if g.Home == "" {
+		g.Home, err = userDir("peer")
+	}
+	return err
 }
 
 // runPeer runs p until it ends or, once it is told to leave, until it has handed its data over.
@@ -184,14 +207,19 @@ func removeIfThere(path string) error {
 	return nil
 }
 
+// The leave command and the peer talk through the home, so only the peer's
+// owner can make it leave: one signals whoever holds the lock, and
+// the other writes home.LeftPath or home.UnaccountedPath before it ends.
 type leaveCommand struct{}
 
 func (*leaveCommand) Run(ctx context.Context, g *globals) error {
-	if _, err := os.Stat(home.StorePath(g.Home)); err != nil || g.Home == "" {
-		return badInput("name a peer's folder with --home")
+	if err := g.defaultToPeersHome(); err != nil {
+		return err
+	} else if _, err := os.Stat(home.StorePath(g.Home)); err != nil {
+		return badInput("%w; name a peer's folder with --home", err)
 	}
 	if pid := home.Holder(g.Home); pid != 0 {
-		if err := syscall.Kill(pid, leaveSignal); err != nil {
+		if err := system.Leave.Send(pid); err != nil {
 			return fmt.Errorf("signal the peer, process %d: %w", pid, err)
 		}
 		warn("waiting while the peer hands its data over; it carries on if you stop waiting, and after a restart")

@@ -18,6 +18,9 @@ func (f *nodeFlags) over(kept home.Reach) home.Reach {
 	if f.Metrics != nil {
 		kept.Metrics = *f.Metrics
 	}
+	if f.LogLevel != nil {
+		kept.LogLevel = *f.LogLevel
+	}
 	return kept
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
@@ -24,6 +25,12 @@ type verifyResult struct {
 	Collection proof.Key     `json:"collection,omitzero"`
 	Name       string        `json:"name,omitempty"`
 	Deleted    bool          `json:"deleted,omitempty"`
+	Time       time.Time     `json:"time,omitzero"` // by its writer's clock
+	Writer     proof.Key     `json:"writer,omitzero"`
+	Files      *int64        `json:"files,omitempty"` // in a receipt
+	Compared   bool          `json:"compared"`        // with a file or a folder
+
+	Differences []differenceResult `json:"differences,omitempty"`
 }
 
 func (cmd *verifyCommand) Run(g *globals) error {
@@ -39,7 +46,7 @@ func (cmd *verifyCommand) Run(g *globals) error {
 		return err
 	}
 	verifier := proof.NewVerifier(genesis, 1)
-	verified, err := cmd.verify(against, verifier, proof.At(time.Now()))
+	verified, folder, err := cmd.verify(against, verifier, proof.At(time.Now()))
 	if pair := verifier.Equivocation(); pair != nil {
 		warn("the stewards have signed two different epochs numbered %d, so the ledger has two histories", pair[0].Number)
 	}
@@ -48,7 +55,7 @@ func (cmd *verifyCommand) Run(g *globals) error {
 	}
 	if err != nil {
 		if exitCode(err) == exitInvalid {
-			return errors.Join(err, g.print(verifyResult{Verdict: proof.Invalid}, "%v", proof.Invalid))
+			return errors.Join(err, g.printInvalid(err))
 		}
 		return err
 	}
@@ -64,37 +71,60 @@ func (cmd *verifyCommand) Run(g *globals) error {
 	if p.Deleted {
 		tombstone = ", which deletes it"
 	}
-	return g.print(verifyResult{verified.Verdict(), p.Revision.String(), p.Collection, p.Name, p.Deleted},
-		"%v: revision %v of %q in collection %v%s", verified.Verdict(), p.Revision, p.Name, p.Collection, tombstone)
+	r := verifyResult{
+		Verdict: verified.Verdict(), Revision: p.Revision.String(), Collection: p.Collection, Name: p.Name, Deleted: p.Deleted,
+		Time: dateOf(verified.Proof(), folder), Writer: p.Writer(), Compared: against != "",
+	}
+	content, comparison := size(p.Size).String(), "no files were compared with it"
+	if folder != nil {
+		r.Files, content = &folder.Files, fmt.Sprintf("%d files, %v", folder.Files, size(folder.Bytes))
+	}
+	if r.Compared {
+		comparison = printable(against) + " matches it"
+	}
+	return g.print(r, "%v: revision %v of %q in collection %v%s\n%s, written at %s by %s and signed by %d members; %s",
+		r.Verdict, r.Revision, r.Name, r.Collection, tombstone, content, dateText(r.Time), r.Writer.Short(), len(verified.Proof().Votes.Signatures), comparison)
 }
 
-func (cmd *verifyCommand) verify(against string, v *proof.Verifier, now proof.Time) (none proof.Verified, err error) {
+// printInvalid prints that verdict, with every difference if the files are at fault.
+func (g *globals) printInvalid(cause error) error {
+	r, lines := verifyResult{Verdict: proof.Invalid}, []string{proof.Invalid.String()}
+	if mismatch, ok := errors.AsType[*archive.Mismatch](cause); ok {
+		r.Compared = true
+		for _, d := range mismatch.Differences {
+			r.Differences, lines = append(r.Differences, describeDifference(d)), append(lines, differenceLine(d))
+		}
+	}
+	return g.print(r, "%s", strings.Join(lines, "\n"))
+}
+
+func (cmd *verifyCommand) verify(against string, v *proof.Verifier, now proof.Time) (none proof.Verified, _ *archive.Manifest, err error) {
 	input, err := openInput(cmd.Proof)
 	if err != nil {
-		return none, err
+		return none, nil, err
 	}
 	defer input.Close()
 	r := bufio.NewReader(input)
 	if archive.IsReceipt(r) {
 		debug.SetMemoryLimit(transferHeapBytes)
-		return archive.VerifyReceipt(r, against, v, now)
+		return archive.VerifyFolder(r, against, v, now)
 	}
 
 	file, err := io.ReadAll(io.LimitReader(r, proof.MaxProofBytes+1))
 	if err != nil {
-		return none, err
+		return none, nil, err
 	}
 	p := new(proof.Proof)
 	if err := p.UnmarshalBinary(file); err != nil {
-		return none, err
+		return none, nil, err
 	}
 	verified, err := v.Verify(p, now)
 	if err != nil || against == "" {
-		return verified, err
+		return verified, nil, err
 	}
 	data, err := readAtMost(against, proof.MaxBlockBytes)
 	if err != nil {
-		return none, err
+		return none, nil, err
 	}
-	return verified, p.Proposal.CheckContent(data)
+	return verified, nil, p.Proposal.CheckContent(data)
 }

@@ -92,22 +92,20 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		w.Header().Set("Accept-Encoding", "identity")
 		return errEncoded
 	}
-	noFolder := g.lookForFolder(r, c, name)
 	data, err := readBody(r)
 	if err != nil {
 		return err
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Time{}) // or it would cancel a write that is under way
-	if err := noFolder(); err != nil {
-		return err
-	}
-	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
-	defer cancel()
-	b, err := writeIf(ctx, r.Header, c, name, func(o client.PutOptions) (*client.Block, error) {
-		if r.Method == http.MethodDelete {
-			return c.Delete(ctx, name, o)
-		}
-		return c.Put(ctx, name, data, o)
+	b, err := g.unlessFolder(r, c, name, func(approve func() error) (*client.Block, error) {
+		ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
+		defer cancel()
+		return writeIf(ctx, r.Header, c, name, func(o client.PutOptions) (*client.Block, error) {
+			if o.Approve = approve; r.Method == http.MethodDelete {
+				return c.Delete(ctx, name, o)
+			}
+			return c.Put(ctx, name, data, o)
+		})
 	})
 	if err != nil {
 		return err
@@ -128,36 +126,16 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 	return nil
 }
 
-const (
-	// promptBodyBytes is about what TCP sends in its first flight, and so what comes along with the headers.
-	promptBodyBytes = 14 << 10
-	// staleLook is how long a body may take to come before its name is read again, since a folder may have been added meanwhile.
-	staleLook = time.Second
-)
-
-// lookForFolder begins to find out whether a write would hide a folder, and returns a function that waits for the answer.
-func (g *gateway) lookForFolder(r *http.Request, c *client.Client, name string) (wait func() error) {
+// unlessFolder makes a write, unless it would hide a folder and the request has not asked for that.
+func (g *gateway) unlessFolder(r *http.Request, c *client.Client, name string, write archive.GuardedWrite) (*client.Block, error) {
 	if r.Method != http.MethodPut || r.URL.Query().Has("replace") || r.Header.Get("If-None-Match") == "*" {
-		return func() error { return nil }
+		return write(nil)
 	}
-	ctx, began, answer := r.Context(), time.Now(), make(chan error, 1)
-	look := func() error {
-		_, _, err := archive.New(c, g.Timeout).CheckNoFolder(ctx, name)
-		if errors.Is(err, archive.ErrWouldReplace) {
-			return fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
-		}
-		return err
+	b, err := archive.New(c, g.Timeout).UnlessFolder(r.Context(), name, write)
+	if errors.Is(err, archive.ErrWouldReplace) {
+		err = fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
 	}
-	if r.ContentLength <= promptBodyBytes || r.ContentLength > proof.MaxBlockBytes || r.Header.Get("Content-Range") != "" {
-		return look // there is nothing to overlap with, or the body may be refused
-	}
-	go func() { answer <- look() }()
-	return func() error {
-		if time.Since(began) > staleLook {
-			return look()
-		}
-		return <-answer
-	}
+	return b, err
 }
 
 func (g *gateway) hasToken(r *http.Request) bool {

@@ -5,6 +5,7 @@
 //	/v1/blocks/COLLECTION/NAME   one block: GET, HEAD, PUT and DELETE
 //	/v1/chunks/COLLECTION/ID     one chunk of a folder, for callers that check it themselves
 //	/v1/folders/COLLECTION       the names of its folders
+//	/v1/names/COLLECTION         a page of its blocks
 //	/files/COLLECTION/NAME/…     stored folders, also by WebDAV
 //	/metrics                     Prometheus metrics
 //
@@ -25,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"lanternpost.org/lanternpost/archive"
@@ -69,6 +71,7 @@ type gateway struct {
 	nameSegments *recent.Map[headKey, int] // how many names were tried for the last folder found under a first segment, if more than one
 	chunks       *archive.Cache
 	files        *recent.Cache[fileKey, *file]
+	listings     *semaphore.Weighted
 	warnings     *rate.Limiter
 }
 
@@ -78,6 +81,7 @@ func New(c Config) http.Handler {
 		Config: c, heads: newHeads(headKey.open), logs: newLogs(max(c.CacheBytes/8, leastLogBytes)),
 		archives: recent.New[string, *archive.Archive](maxCollections), nameSegments: recent.New[headKey, int](maxCollections),
 		chunks: archive.NewCache(max(c.CacheBytes/2, leastChunkCache)), files: recent.NewCache[fileKey, *file](c.CacheBytes / 8 * 3),
+		listings: semaphore.NewWeighted(listingsAtOnce),
 		warnings: rate.NewLimiter(rate.Every(time.Second), 60),
 	}
 	measure := newMeter(c.Metrics)
@@ -85,6 +89,7 @@ func New(c Config) http.Handler {
 	chunks := measure("chunks", g.stored(g.chunk))
 	files := measure("files", g.stored(g.file))
 	folders := measure("folders", g.stored(g.folders))
+	names := measure("names", g.stored(g.names))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
 	mux.Handle("GET /genesis.json", g.stored(func(w http.ResponseWriter, r *http.Request) error {
@@ -108,6 +113,8 @@ func New(c Config) http.Handler {
 			chunks.ServeHTTP(w, r)
 		case strings.HasPrefix(r.URL.Path, foldersPrefix):
 			folders.ServeHTTP(w, r)
+		case strings.HasPrefix(r.URL.Path, namesPrefix):
+			names.ServeHTTP(w, r)
 		case r.Method != http.MethodGet && r.Method != http.MethodHead:
 			refuse(w, r, http.StatusMethodNotAllowed, notAllowed(w, "GET, HEAD").Error())
 		default:

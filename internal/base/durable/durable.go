@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"lanternpost.org/lanternpost/internal/base/system"
 )
 
 // WriteFile replaces the file at path, making its folder if need be. On return
@@ -18,7 +20,7 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 
 // WriteWith is WriteFile for contents that are too large to hold in memory.
 func WriteWith(path string, perm fs.FileMode, write func(io.WriterAt) error) error {
-	return install(path, write, perm, os.Rename)
+	return install(path, write, perm, system.Replace)
 }
 
 func writing(data []byte) func(io.WriterAt) error {
@@ -31,7 +33,7 @@ func writing(data []byte) func(io.WriterAt) error {
 // CreateFile is WriteFile for a file that must not be replaced. Of several
 // processes that race, one wins and the others get fs.ErrExist.
 func CreateFile(path string, data []byte, perm fs.FileMode) error {
-	return install(path, writing(data), perm, os.Link)
+	return install(path, writing(data), perm, system.Place)
 }
 
 func install(path string, write func(io.WriterAt) error, perm fs.FileMode, place func(from, to string) error) error {
@@ -74,5 +76,5 @@ func SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.Sync(), d.Close())
+	return errors.Join(system.Sync(d), d.Close())
 }

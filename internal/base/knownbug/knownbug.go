@@ -8,7 +8,7 @@
 //
 // A marked test still runs, in a process of its own, so that it may fail, panic or hang.
 // With KNOWN_BUGS=run in the environment the mark is ignored. Every bug that a mark
-// names is among the README's known issues, and has a file in journal/bugs.
+// names is listed in docs/known-issues.md, and has a file in journal/bugs.
 package knownbug
 
 import (

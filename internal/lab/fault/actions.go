@@ -94,6 +94,9 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 		}
 		return n.Start, nil
 	case scenario.Rotate:
+		if s.Lingers {
+			return func() error { return nil }, n.BeginToLeave(ctx)
+		}
 		return func() error {
 			ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.For, leaveTimeout))
 			defer cancel()

@@ -166,6 +166,8 @@ func (s *strike) account(ctx context.Context) {
 	switch {
 	case s.Do == scenario.Lie:
 		s.setDuty(census.Excuse)
+	case s.Do == scenario.Rotate && s.Lingers:
+		s.Lost(ids(s.victims), time.Time{})
 	case s.lasting():
 		s.setDuty(census.Vacate)
 		s.Lost(ids(s.victims), time.Time{})

@@ -201,9 +201,6 @@ type Cohort struct {
 	Members []string
 }
 
-// Covers reports whether a block falls under the cohort's prefix.
-func (c Cohort) Covers(b Block) bool { return (b^c.Prefix)>>(64-c.Bits) == 0 }
-
 // A FindingKind is a kind of finding.
 type FindingKind string
 

@@ -55,8 +55,8 @@ type Driver struct {
 	Timeout  time.Duration
 	Origin   time.Time // from which times count
 
-	// NewReader, if set, gives each read a network of its own in place of the client's shared one.
-	NewReader func(ctx context.Context, shared *client.Network, block proof.BlockID) (*client.Network, error)
+	// NewReader, if set, gives each read a network of its own in place of the client's shared one. Ended is called when the read has returned.
+	NewReader func(ctx context.Context, shared *client.Network, block proof.BlockID) (_ *client.Network, ended func(*Result), _ error)
 
 	Damaged func(proof.BlockID) bool
 	Report  func(*Result) // called concurrently
@@ -175,12 +175,13 @@ func (d *Driver) do(ctx context.Context, op Op) *Result {
 func (d *Driver) readNewest(ctx context.Context, u *user, r *Result, block proof.BlockID, saved proof.Revision) {
 	floor, _ := u.floors.Get(block) // in memory, so it cannot fail
 	if d.NewReader != nil {
-		network, err := d.NewReader(ctx, u.Network(), block)
+		network, ended, err := d.NewReader(ctx, u.Network(), block)
 		if err != nil {
 			d.refuse(r, err)
 			return
 		}
 		defer network.Close()
+		defer ended(r)
 		u = &user{network.Client(d.Owner, u.floors), u.floors}
 	}
 	d.read(ctx, u, r, client.GetOptions{})

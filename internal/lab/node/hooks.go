@@ -129,12 +129,31 @@ func (h *hooks) now() time.Time {
 
 func (h *hooks) wrapHandler(honest rpc.Handler) rpc.Handler {
 	h.honest.Store(&honest)
-	return h.uplink.WrapHandler(rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+	wrapped := h.uplink.WrapHandler(rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
 		if lies := h.script.Load().Lies; len(lies) > 0 {
 			return h.liar.Handle(lies, honest, from, request)
 		}
 		return honest.Handle(from, request)
 	}))
+	if soon, ok := honest.(rpc.SoonHandler); ok {
+		return soonHandler{wrapped, soon, h}
+	}
+	return wrapped
+}
+
+// A soonHandler lets a steward put off its replies to heartbeats, unless its script must see them.
+// Otherwise it would serve a backlog one sync at a time, and never catch up. See journal/scale.md.
+type soonHandler struct {
+	rpc.Handler
+	honest rpc.SoonHandler
+	hooks  *hooks
+}
+
+func (s soonHandler) HandleSoon(from proof.Key, request wire.Message, later func(wire.Message)) wire.Message {
+	if script := s.hooks.script.Load(); len(script.Lies) > 0 || script.UplinkMbit > 0 {
+		return s.Handle(from, request)
+	}
+	return s.honest.HandleSoon(from, request, later)
 }
 
 func (h *hooks) wrapCaller(caller rpc.Caller) rpc.Caller {

@@ -2,13 +2,18 @@ package run
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
+	"lanternpost.org/lanternpost/internal/lab/timeline"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -34,38 +39,136 @@ func learnRoutes(ctx context.Context, network *client.Network) error {
 
 // newReader returns the network for one read by a cold or routeless reader. It keeps what a client's home
 // would from a visit before the run began, except whatever that says of the block's cohort. A cold reader has the route too.
-func (r *runner) newReader(ctx context.Context, shared *client.Network, block proof.BlockID) (*client.Network, error) {
-	cohort, err := shared.Route(ctx, block) // which is known, since the shared networks have learned every route
+func (r *runner) newReader(ctx context.Context, shared *client.Network, block proof.BlockID) (*client.Network, func(*load.Result), error) {
+	memory, err := r.memoryFor(ctx, shared, block)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	memory := *r.visits[shared]
-	memory.Guides = slices.DeleteFunc(slices.Clone(memory.Guides), func(g quorum.Guide) bool { return cohort.Charter.Seat(g.ID) >= 0 })
-	if memory.Routes = nil; r.Scenario.Load.Readers == scenario.Cold {
-		memory.Routes = []wire.Route{cohort.Route}
-	}
-	var reader *client.Network
+	var reader reader
 	select {
 	case reader = <-r.introduced:
-	default: // the load has outrun the stewards, so this one has no pass
+	default: // it has a kept pass, or none since the load has outrun the stewards
 		if reader, err = r.dialReader(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	reader.Recall(&memory)
-	return reader, nil
+	reader.line.Begin()
+	return reader.Network, func(read *load.Result) {
+		reader.line.End(fmt.Sprintf("%s, %d bytes, due at %.3f s, fresh %v", read.Name, read.Size, read.Due.Seconds(), read.Fresh))
+		if read.Size > wire.PieceBytes {
+			r.slowest.large.Add(reader.line)
+		} else {
+			r.slowest.small.Add(reader.line)
+		}
+	}, nil
 }
 
-func (r *runner) dialReader() (*client.Network, error) {
+func (r *runner) memoryFor(ctx context.Context, shared *client.Network, block proof.BlockID) (client.Memory, error) {
+	memory := *r.visits[shared]
+	if memory.Routes = nil; !r.learnsRoutes() {
+		return memory, nil
+	}
+	cohort, err := shared.Route(ctx, block) // which is known, since the shared networks have learned every route
+	if err != nil {
+		return memory, err
+	}
+	memory.Guides = slices.DeleteFunc(slices.Clone(memory.Guides), func(g quorum.Guide) bool { return cohort.Charter.Seat(g.ID) >= 0 })
+	if r.Scenario.Load.Readers == scenario.Cold {
+		memory.Routes = []wire.Route{cohort.Route}
+	}
+	return memory, nil
+}
+
+// learnsRoutes reports whether the lab must know every cohort, to give a reader its route or to hide it. Among
+// thousands of peers that would take hours, and the guide that a reader asks is hardly ever a member.
+func (r *runner) learnsRoutes() bool {
+	return r.Scenario.Load.Readers == scenario.Cold || r.scale.Peers < 1000
+}
+
+// visit returns what readers keep of a network. A guide on their own machine would answer at once, so with other machines they keep none.
+func (r *runner) visit(ctx context.Context, network *client.Network) (*client.Memory, error) {
+	if r.learnsRoutes() {
+		if err := learnRoutes(ctx, network); err != nil {
+			return nil, err
+		}
+	}
+	memory := network.Memory()
+	memory.Guides = slices.DeleteFunc(slices.Clone(memory.Guides), func(g quorum.Guide) bool {
+		n := r.bed.Node(g.ID)
+		return r.Fleet.N-r.Fleet.Apart > 1 && n != nil && n.Local
+	})
+	return memory, nil
+}
+
+// keptPasses is how many identities one of many machines has for its readers. The stewards could not vouch for a new one
+// at each of 60,000 reads a second, and a real reader keeps its pass for hours. Among 40,000 peers, nearly every read still meets strangers.
+const keptPasses = 256
+
+// obtainPasses gets those passes, if this is one of many machines. It takes one at a time, since the others are asking too.
+func (r *runner) obtainPasses(ctx context.Context) error {
+	if r.Fleet.N == 1 {
+		return nil
+	}
+	r.passes = filepath.Join(r.Dir, "passes")
+	if err := os.MkdirAll(r.passes, 0o700); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	for range keptPasses {
+		reader, err := r.dialReader()
+		if err != nil {
+			return err
+		}
+		for err = reader.Introduce(ctx); err != nil && ctx.Err() == nil; err = reader.Introduce(ctx) {
+			sleep(ctx, time.Second)
+		}
+		if reader.Close(); err != nil {
+			return fmt.Errorf("get the readers' passes: %w", err)
+		}
+	}
+	return nil
+}
+
+// nextPass returns the file of the next kept pass in turn, if there are any.
+func (r *runner) nextPass() string {
+	if r.passes == "" {
+		return ""
+	}
+	return filepath.Join(r.passes, fmt.Sprint(r.dialled.Add(1)%keptPasses))
+}
+
+// A reader is the network of one read, and the record of its requests.
+type reader struct {
+	*client.Network
+	line *timeline.Timeline
+}
+
+// slowestReads keeps the timelines of the slowest cold or routeless reads.
+type slowestReads struct{ small, large timeline.Slowest }
+
+// saveSlowest leaves those timelines among the results.
+func (r *runner) saveSlowest() error {
+	if !r.ownReaders() {
+		return nil
+	}
+	name := filepath.Join(r.Out, fmt.Sprintf("slowest-reads-%d.txt", r.Fleet.I))
+	return os.WriteFile(name, []byte(r.slowest.small.String()+r.slowest.large.String()), 0o644)
+}
+
+func (r *runner) dialReader() (reader, error) {
 	var routeBytes atomic.Int64
 	countRoutes := func(reply wire.Message) {
 		if _, ok := reply.(*wire.Located); ok {
 			r.routeBytes.raise(routeBytes.Add(int64(len(wire.Append(nil, reply)))))
 		}
 	}
-	return client.Dial(client.Config{Genesis: r.bed.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
-		return tap{r.bed.Impaired(c), countRoutes}
+	line := new(timeline.Timeline)
+	network, err := client.Dial(client.Config{Genesis: r.bed.Genesis, PassFile: r.nextPass(), WrapCaller: func(c rpc.Caller) rpc.Caller {
+		return line.Wrap(tap{r.bed.Impaired(c), countRoutes})
 	}})
+	return reader{network, line}, err
 }
 
 // readersAhead is how many readers are made ready at a time. Each takes a round trip to the stewards.
@@ -74,12 +177,12 @@ const readersAhead = 64
 // introduceReaders keeps readers ready that have the stewards' pass, as a home has from an earlier visit. They
 // cannot be given a kept one, since a pass is for one address, and each socket here has an address of its own.
 func (r *runner) introduceReaders(ctx context.Context) (stop func()) {
-	if !r.ownReaders() {
+	if !r.ownReaders() || r.passes != "" {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var makers sync.WaitGroup
-	r.introduced = make(chan *client.Network)
+	r.introduced = make(chan reader)
 	for range readersAhead {
 		makers.Go(func() {
 			for ctx.Err() == nil {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
@@ -78,8 +79,11 @@ type runner struct {
 	part     *figures.Part
 
 	visits     map[*client.Network]*client.Memory // what each had learned before the load began
-	introduced chan *client.Network               // readers that are ready for one read each
-	routeBytes highWater                          // the most that one cold or routeless reader has downloaded to find its way
+	introduced chan reader                        // readers that are ready for one read each
+	passes     string                             // the folder of the readers' passes, if they are kept
+	dialled    atomic.Uint64                      // how many readers have been given one
+	slowest    slowestReads
+	routeBytes highWater // the most that one cold or routeless reader has downloaded to find its way
 }
 
 // Share plays this machine's share, and leaves its history and figures in o.Out.
@@ -136,6 +140,7 @@ func Share(ctx context.Context, o Options) error {
 		r.fail("%v", crash)
 	}
 	return errors.Join(ctx.Err(), r.recorder.close(), file.Close(),
+		r.saveSlowest(),
 		r.part.Save(filepath.Join(o.Out, fmt.Sprintf(figuresName, o.Fleet.I))))
 }
 
@@ -224,7 +229,8 @@ func (r *runner) preload(ctx context.Context) error {
 	r.Log.Info("storing the first blocks")
 	defer every(ctx, progressInterval, r.progress)()
 	stored := r.gaugeRate("preload_writes_per_s")
-	if err := r.driver.Preload(ctx, r.work.preload, r.workers, patience); err != nil {
+	founding := time.Duration(r.scale.Peers) * 10 * time.Millisecond // in which every peer fetches its seats from the same stewards
+	if err := r.driver.Preload(ctx, r.work.preload, r.workers, patience+founding); err != nil {
 		return err
 	}
 	stored()
@@ -233,11 +239,13 @@ func (r *runner) preload(ctx context.Context) error {
 	if r.ownReaders() {
 		r.driver.NewReader, r.visits = r.newReader, make(map[*client.Network]*client.Memory)
 		for _, network := range r.driver.Networks {
-			if err := learnRoutes(ctx, network); err != nil {
+			memory, err := r.visit(ctx, network)
+			if err != nil {
 				return err
 			}
-			r.visits[network] = network.Memory()
+			r.visits[network] = memory
 		}
+		return r.obtainPasses(ctx)
 	}
 	return nil
 }
@@ -278,7 +286,7 @@ func (r *runner) play(ctx context.Context) {
 	defer r.introduceReaders(ctx)()
 	r.Log.Info("the load starts", "in", time.Until(r.Start).Round(time.Second))
 	sleep(ctx, time.Until(r.Start)-time.Second/2)
-	stopCensus := every(ctx, r.censusInterval(), func() { r.countCopies(ctx) })
+	stopCensus := every(ctx, r.censusInterval(), func() { r.countCopies(ctx, r.censusWorkers()) })
 	stopProgress := every(ctx, progressInterval, r.progress)
 	defer stopProgress()
 	defer r.watchPresence(ctx)()
@@ -318,9 +326,12 @@ func (r *runner) censusInterval() time.Duration {
 	return max(500*time.Millisecond, time.Duration(r.Fleet.N)*40*time.Millisecond)
 }
 
+// censusWorkers is how many cohorts the census can visit at a time without disturbing the load.
+func (r *runner) censusWorkers() int { return max(r.workers/8, 8) }
+
 // countCopies does a round of the census, and reports whether it found the network whole.
-func (r *runner) countCopies(ctx context.Context) bool {
-	r.census.Round(ctx, max(r.workers/8, 8))
+func (r *runner) countCopies(ctx context.Context, workers int) bool {
+	r.census.Round(ctx, workers)
 	repair, whole := r.census.Repair()
 	r.recorder.backlog(repair.Left, whole)
 	return whole
@@ -350,7 +361,11 @@ func (r *runner) settle(ctx context.Context) {
 
 // awaitRepair reports whether the network becomes whole in time.
 func (r *runner) awaitRepair(ctx context.Context, deadline time.Time) bool {
-	for !r.countCopies(ctx) {
+	workers := r.censusWorkers()
+	if r.Fleet.N > 1 {
+		workers *= 4 // each of thousands of cohorts takes eight round trips between machines, and the load has ended
+	}
+	for !r.countCopies(ctx, workers) {
 		if ctx.Err() != nil || !time.Now().Before(deadline) && !r.onlyLateSeatsAreShort(ctx) {
 			return false
 		}

@@ -42,6 +42,7 @@ func inNamespace(t *testing.T) bool {
 
 // The peers are cut off from the clients while the first read is due, and back for the others.
 func TestAPartitionOfAWANDropsPackets(t *testing.T) {
+	slow.EvenIfShort(t)
 	if !inNamespace(t) {
 		return
 	}

@@ -48,6 +48,11 @@ type Fault struct {
 	Among    Amount // draws the peers from so many of the founders, so that the same ones are hit again
 	Holding  *int   // draws the peers from the cohort of the block with this number
 
+	// Lingers keeps a rotation's leavers running, and answerable for any seats that they still have, until the run ends. It gains
+	// nothing itself, and is off because it does not test that they finish. Set it with the public timers, at which that takes
+	// a day. See journal/scale.md.
+	Lingers bool
+
 	Age       time.Duration // roll-back
 	Lose      string        // partition: "in" or "out" loses only those messages
 	RoundTrip time.Duration `toml:"round_trip"` // delay

@@ -328,7 +328,8 @@ func (w *world) divideStewards() {
 
 // register enters the owner's collection in the ledger, with the grantee as a writer or without.
 func (w *world) register(granted bool) {
-	owner, entry := w.keys.Owner, new(record.Register)
+	owner := w.keys.Owner
+	entry := &record.Amend{Collection: owner.Key(), Retention: record.Retention{Chosen: true, Period: w.retention}}
 	if known := w.ledger.state.Collection(owner.Key()); known != nil {
 		entry.Previous = known.Version
 	} else {

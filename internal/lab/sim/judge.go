@@ -247,6 +247,7 @@ func (w *world) shortfalls() (left []string) {
 func (w *world) awaitRepair() {
 	var since map[string]time.Duration
 	for end := w.now + recovery; ; w.runFor(2 * time.Second) {
+		w.crowdHolders()
 		still := make(map[string]time.Duration)
 		for _, shortfall := range w.shortfalls() {
 			switch began := cmp.Or(since[shortfall], w.now); {

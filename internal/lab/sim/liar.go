@@ -69,6 +69,8 @@ func (l *liar) lie(from proof.Key, request wire.Message) wire.Message {
 		staged := l.staged()
 		staged.Standing = l.flatter(from, r.Bid.Block())
 		return staged
+	case *wire.Deliver:
+		return l.staged()
 	case *wire.Supply:
 		return &wire.Staged{Pieces: l.staged().Pieces | 1<<r.Index}
 	case *wire.FetchStaged:

@@ -93,7 +93,7 @@ func (p *peer) findDamage() {
 	for _, e := range p.entries() {
 		_, _ = p.store.Proof(e.Ref)
 	}
-	_, _ = p.store.Pendings(proof.Prefix{}, proof.BlockID{}, math.MaxUint64, 0)
+	_, _ = p.store.Pendings(proof.Prefix{}, proof.Ref{}, math.MaxUint64, 0)
 }
 
 func (p *peer) start() {

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 var (
@@ -26,6 +28,7 @@ var (
 )
 
 func TestPromisesHoldUnderEverySeed(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	batch := *seeds
 	if *hunt {
@@ -68,6 +71,7 @@ func TestALongRunAccountsForItsSeedsInOrder(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	for seed := range uint64(10) { // the last has an overload
 		var first, second bytes.Buffer
@@ -86,7 +90,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"an incomplete term does not wait for leases", "cohort/lapse.go", "out >= h.genesis.Threshold", "true"},
 		{"pending proposals are not carried over", "cohort/merge.go", "s.queue = append(s.queue, *p)", ""},
 		{"reservations are not honoured", "cohort/vote.go", "held != nil && !honours(r, ref, held)", "false"},
-		{"a copy is released on too few receipts", "repair/handoff.go", "if open >= t &&", "if open >= t-1 &&"},
+		{"a copy is released on too few receipts", "repair/handoff.go", "h.mayGo(asked, open, answered)", "h.mayGo(asked, open+1, answered)"},
+		{"a holder with room does not wait for the last member", "repair/evidence.go", "return awaited == 0", "return awaited <= 1"},
 		{"two stewards of four can grant a lease", "membership/seats.go", "t.leased >= b.council.Quorum()", "t.leased > faults"},
 		{"a steward that restarts forgets its leases", "stewardship/leases.go", "min(now.Sub(b.opened), ", "min("},
 		{"a write-off is forgotten", "ledger/review.go", "proof.Gap{To: next.writtenOffTo}", "proof.Gap{}"},

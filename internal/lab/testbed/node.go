@@ -220,6 +220,16 @@ func (n *Node) Leave(ctx context.Context) error {
 	return l.control.Leave(ctx)
 }
 
+// BeginToLeave has the peer give up its seats, and leaves it running.
+func (n *Node) BeginToLeave(ctx context.Context) error {
+	l := n.life()
+	if l == nil {
+		return ErrDown
+	}
+	go func() { _ = l.control.Leave(ctx) }() // it is not expected to finish
+	return nil
+}
+
 func (n *Node) Pause() error  { return n.signal(syscall.SIGSTOP) }
 func (n *Node) Resume() error { return n.signal(syscall.SIGCONT) }
 

@@ -28,6 +28,7 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/lab/node"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/membership"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -234,6 +235,13 @@ func (b *Bed) start(ctx context.Context) error {
 	if err := b.await(ctx, func() error { _, err := b.Locate(ctx, proof.BlockID{}); return err }); err != nil {
 		return fmt.Errorf("no cohorts were seated: %w", err)
 	}
+	if first, last := membership.FoundingTurns(b.Genesis); last > 0 { // calls that came sooner would only burden the stewards
+		select {
+		case <-time.After(last + first/2):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	return nil
 }
 
@@ -247,7 +255,11 @@ func (b *Bed) register(ctx context.Context) error {
 			return err
 		}
 		go func() {
-			if err := network.Register(ctx, b.Owner, b.Invite(record.ForCollections, "owner")); err != nil {
+			atOnce := client.RegisterOptions{Retention: new(time.Duration)} // so that holders really drop what a run prunes
+			if record.FirstLevel(b.Genesis) < record.Level5 {
+				atOnce.Retention = nil
+			}
+			if _, err := network.Client(b.Owner, nil).Register(ctx, b.Invite(record.ForCollections, "owner"), atOnce); err != nil {
 				cancel(err)
 			}
 		}()

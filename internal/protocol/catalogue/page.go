@@ -62,7 +62,7 @@ func (t *tally) vouches(seat int) bool {
 // page returns what the lists amount to. It reads each block of which they leave some doubt. If that does not bear out a
 // member's claim, it sets aside that member's whole list and reports false. So a liar costs one read, however much it invents.
 func (t *tally) page(read Reader) (page Page, ok bool) {
-	vouching, claims := 0, make(map[string][]claim)
+	vouching, claims, pasts := 0, make(map[string][]claim), make(map[string]wire.Past)
 	for seat, list := range t.lists {
 		if list == nil {
 			continue
@@ -71,6 +71,8 @@ func (t *tally) page(read Reader) (page Page, ok bool) {
 			vouching++
 		}
 		for _, b := range list.Blocks {
+			// Honest members can differ in this, and to believe a liar costs only a log.
+			pasts[b.Name], b.Past = pasts[b.Name].Or(b.Past), wire.Past{}
 			claims[b.Name] = append(claims[b.Name], claim{seat, b})
 		}
 		if n := len(list.Blocks); n == t.request.Limit {
@@ -86,6 +88,7 @@ func (t *tally) page(read Reader) (page Page, ok bool) {
 		if !ok {
 			return Page{}, false
 		}
+		newest.Past = pasts[name]
 		page.Blocks = append(page.Blocks, newest)
 	}
 	page.Confirmed = vouching >= t.genesis.Threshold

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/protocol/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -60,6 +61,7 @@ func open(t *testing.T, net *prooftest.Network, c *prooftest.Cohort, m *cohort.M
 }
 
 func TestAbandonedReservationsNeitherBlockNewOnesNorAreBroken(t *testing.T) {
+	slow.EvenIfShort(t)
 	net := prooftest.New(3, 4)
 	c := net.Seat(proof.Prefix{})
 	m := firstMember(net, c, storetest.NewDisk(proof.StoreID{}))

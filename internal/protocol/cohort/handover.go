@@ -91,10 +91,10 @@ func (m *Member) listPending(r *wire.ListPending) (wire.Message, error) {
 
 func (m *Member) pendingPage(r *wire.ListPending) (page *wire.Pending, err error) {
 	page = new(wire.Pending)
-	page.Proposals, err = m.Store.Pendings(r.Prefix, r.After, r.Before, wire.MaxPending)
-	page.Stacks, page.More = make([]wire.Stack, len(page.Proposals)), len(page.Proposals) == wire.MaxPending
+	page.Proposals, err = m.Store.Pendings(r.Prefix, proof.Ref{Block: r.After, Revision: r.Last.Revision, Hash: r.Last.Hash}, r.Before, wire.MaxPending)
+	page.Unvouched, page.More = make([]proof.Revision, len(page.Proposals)), len(page.Proposals) == wire.MaxPending
 	for i := 0; i < len(page.Proposals) && err == nil; i++ {
-		page.Stacks[i], err = m.stackOf(page.Proposals[i].Ref())
+		page.Unvouched[i], err = m.Store.Unvouched(page.Proposals[i].Block())
 	}
 	return page, err
 }

@@ -25,6 +25,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -51,6 +52,8 @@ type Config struct {
 	// WritersSince, if set, returns the epoch in which a collection's writers last changed, or zero if that is not known.
 	// A member must have heard of all changes up to a term's epoch before it takes that term over.
 	WritersSince func(collection proof.Key) proof.Term
+	// Guard, if set, returns that of a collection.
+	Guard func(collection proof.Key) record.Guard
 	// Stage, if set, has the bytes of large writes, which come before their proposals.
 	Stage Stage
 	// Uptime times leases. It must go on counting while the machine sleeps.
@@ -137,6 +140,8 @@ func (m *Member) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(m.fetchPendingPiece(r))
 	case *wire.Log:
 		return reply(m.log(r))
+	case *wire.ListChanges:
+		return reply(m.listChanges(r))
 	case *wire.ListNames:
 		return reply(m.listNames(r))
 	case *wire.MayWrite:

@@ -51,8 +51,9 @@ type source struct {
 	window   window
 	partial  *partial // the large proposal that it was last asked for; this outlasts a failure
 
-	doubts map[proof.BlockID]doubt // what it has listed of revoked writers, and we lack
-	pulled bool                    // it has been merged but for those
+	doubts  map[proof.BlockID][]doubt // what it has listed of revoked writers, and we lack
+	doubted int                       // how many those have been
+	pulled  bool                      // it has been merged but for those
 }
 
 func (s *source) heard(closed *wire.Closed) {
@@ -240,8 +241,7 @@ func (h *handover) takeClosed(s *source, prefix proof.Prefix, term proof.Term, a
 func (h *handover) enqueue(s *source, request wire.ListPending, page *wire.Pending) error {
 	for i := range page.Proposals {
 		p := &page.Proposals[i]
-		block := p.Block()
-		if block.Compare(request.After) <= 0 || !request.Prefix.Contains(block) || p.Revision.Term >= request.Before {
+		if !request.Pass(p.Ref()) || !request.Prefix.Contains(request.After) || p.Revision.Term >= request.Before {
 			return errBadPending
 		}
 		// Anyone can sign for a collection of their own making. If it is our registry
@@ -258,12 +258,11 @@ func (h *handover) enqueue(s *source, request wire.ListPending, page *wire.Pendi
 		} else if !h.overtaken(p) {
 			s.doubt(page, i)
 		}
-		request.After = block
 	}
 	if page.More && len(page.Proposals) > 0 {
 		s.next = &request
 	}
-	if len(s.doubts) > manyDoubts {
+	if s.doubted > manyDoubts {
 		s.retryAt = h.link.Now().Add(doubtsPause)
 	}
 	return nil
@@ -316,8 +315,12 @@ func (h *handover) nextBatch(s *source) (refs []proof.Ref, err error) {
 	return refs, err
 }
 
-// overtaken reports whether we already have something as high as p.
+// overtaken reports whether we already have p, or a proof as high. A higher proposal will not do, since p's proof may yet be shown, and be the newest.
 func (h *handover) overtaken(p *proof.Proposal) bool {
 	top, err := h.Store.Top(p.Block())
-	return err == nil && !p.Revision.After(highest(top).Revision)
+	if err == nil && !p.Revision.After(top.Newest.Revision) {
+		return true
+	}
+	held, _ := h.Store.Holds(p.Ref())
+	return held
 }

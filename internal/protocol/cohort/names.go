@@ -30,13 +30,31 @@ func (m *Member) listNames(l *wire.ListNames) (wire.Message, error) {
 		return page, nil
 	}
 	page.Standing.Open = standing.Open && lost == nil
+	page.Blocks = claimsOf(names)
+	for i := 0; i < len(names) && l.Pasts; i++ {
+		past := &page.Blocks[i].Past
+		past.Orders, past.Content = m.Store.Past(names[i].Newest.Block)
+	}
+	return page, err
+}
+
+func claimsOf(names []store.Named) (blocks []wire.Named) {
 	for _, n := range names {
 		e := n.Newest
-		page.Blocks = append(page.Blocks, wire.Named{
+		blocks = append(blocks, wire.Named{
 			Name: n.Name, Revision: e.Revision, Hash: e.Hash, Size: e.Size, Deleted: n.Deleted, Forked: n.Forked, Unanchored: e.Unanchored,
 		})
 	}
-	return page, err
+	return blocks
+}
+
+func (m *Member) listChanges(l *wire.ListChanges) (wire.Message, error) {
+	standing, seated := m.standingIn(l.Cohort)
+	if !seated {
+		return &wire.Changes{Standing: wire.Standing{Term: standing.Term}}, nil
+	}
+	names, next, err := m.Store.Changed(l.Collection, l.Cohort, l.Prefix, l.From, wire.MaxNames)
+	return &wire.Changes{Standing: standing, Blocks: claimsOf(names), Next: next}, err
 }
 
 // standingIn is [Member.Standing] for all of a cohort's blocks at once. One that has since split or merged is no seat.

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAMemberVouchesForItsNamesOnlyIfItCanHaveMissedNone(t *testing.T) {
-	for _, trouble := range []string{"none", "a closed term", "a damaged proof", "another cohort"} {
+	for _, trouble := range []string{"none", "a closed term", "a damaged proof", "unread damage", "another cohort"} {
 		net := prooftest.New(3, 4)
 		c, disk := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{})
 		m := firstMember(net, c, disk)
@@ -27,12 +27,15 @@ func TestAMemberVouchesForItsNamesOnlyIfItCanHaveMissedNone(t *testing.T) {
 			}
 		case "a damaged proof":
 			disk.Corrupt([]byte("gazetteer"))
+			m.Handle(proof.Key{}, &wire.Query{Block: proof.NewBlockID(net.Owner.Key(), "gazetteer"), WithProof: true})
 			want = 1
+		case "unread damage": // the index still has the name, so none is missed
+			disk.Corrupt([]byte("gazetteer"))
 		case "another cohort":
 			request.Cohort, want = proof.Prefix{Len: 1}, 0
 		}
-		for range 2 { // the first finds the damage, and the second must remember it
-			if page := handle(m, request).(*wire.Names); page.Standing.Open != (trouble == "none") || len(page.Blocks) != want {
+		for range 2 { // the second must still remember the damage
+			if page := handle(m, request).(*wire.Names); page.Standing.Open != (trouble == "none" || trouble == "unread damage") || len(page.Blocks) != want {
 				t.Errorf("with the trouble %q it says %+v", trouble, page)
 			}
 		}

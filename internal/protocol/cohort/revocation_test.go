@@ -171,7 +171,7 @@ func (c revokedCase) carried(t *testing.T) (names []string) {
 func (c revokedCase) vouched(t *testing.T) (names []string) {
 	page := c.handOver(t)
 	for i, p := range page.Proposals {
-		if p.Revision.After(page.Stacks[i].Unvouched) {
+		if p.Revision.After(page.Unvouched[i]) {
 			names = append(names, p.Name)
 		}
 	}
@@ -206,7 +206,7 @@ func (c revokedCase) handOver(t *testing.T) *wire.Pending {
 				p.Sign(guest)
 				reply.Proposals = append(reply.Proposals, *p)
 				if seat < c.unvouched {
-					reply.Stacks = []wire.Stack{{Unvouched: p.Revision}}
+					reply.Unvouched = []proof.Revision{p.Revision}
 				}
 			}
 			return reply, time.Millisecond
@@ -397,8 +397,8 @@ func TestAMemberThatIsCutOffFromTheStewardsVouchesForNothingThatItTakesOver(t *t
 			t.Fatal(err)
 		}
 		page := handle(m, &wire.ListPending{Before: next.Charter.Term, Store: m.Store.ID()}).(*wire.Pending)
-		if len(page.Proposals) != 1 || page.Stacks[0].Unvouched.IsZero() != leased {
-			t.Errorf("with a lease: %v; it lists %d proposals, with %+v", leased, len(page.Proposals), page.Stacks)
+		if len(page.Proposals) != 1 || page.Unvouched[0].IsZero() != leased {
+			t.Errorf("with a lease: %v; it lists %d proposals, with %+v", leased, len(page.Proposals), page.Unvouched)
 		}
 	}
 }

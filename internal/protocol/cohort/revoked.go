@@ -1,18 +1,20 @@
 package cohort
 
 import (
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/seats"
-	"lanternpost.org/lanternpost/internal/protocol/witness"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// This file is what a handover makes of a revoked writer's pending proposals. Package witness has the rule.
+// This file is what a handover makes of a revoked writer's pending proposals. It judges each by itself, by the rule of package witness.
 //
 // One that is genuine is carried over, and one that was never proven is left behind. If a block has long
 // lacked the members to tell, the term must open all the same. The proposal is then carried over unvouched:
@@ -22,7 +24,7 @@ import (
 type doubt struct {
 	proposal *proof.Proposal
 	held     wire.Held
-	stack    wire.Stack
+	vouched  bool // by the source
 }
 
 // Doubts are kept in memory, and a liar can list them without end. Beyond many, a source is asked for one page in each pause.
@@ -34,13 +36,16 @@ const (
 // doubt notes one proposal of a page.
 func (s *source) doubt(page *wire.Pending, i int) {
 	if s.doubts == nil {
-		s.doubts = make(map[proof.BlockID]doubt)
+		s.doubts = make(map[proof.BlockID][]doubt)
 	}
-	d := doubt{proposal: new(page.Proposals[i]), held: wire.HeldOf(&page.Proposals[i])}
-	if i < len(page.Stacks) {
-		d.stack = page.Stacks[i]
-	}
-	s.doubts[d.proposal.Block()] = d
+	p := new(page.Proposals[i])
+	vouched := i >= len(page.Unvouched) || p.Revision.After(page.Unvouched[i])
+	s.doubts[p.Block()] = append(s.doubts[p.Block()], doubt{p, wire.HeldOf(p), vouched})
+	s.doubted++
+}
+
+func (d doubt) compare(p wire.Held) int {
+	return cmp.Or(d.held.Revision.Compare(p.Revision), d.held.Hash.Compare(p.Hash))
 }
 
 // stackOf returns what goes with a pending proposal when it is shown as the highest.
@@ -84,7 +89,7 @@ func (h *handover) settles(p *pastTerm, vouchers seats.Set, block proof.BlockID)
 	old := &p.request.Old
 	var plain seats.Set
 	for seat, s := range p.sources {
-		if vouchers.Has(seat) && (s.doubts[block].proposal == nil || !old.Prefix.Contains(block)) {
+		if vouchers.Has(seat) && (len(s.doubts[block]) == 0 || !old.Prefix.Contains(block)) {
 			plain.Add(seat)
 		}
 	}
@@ -92,18 +97,45 @@ func (h *handover) settles(p *pastTerm, vouchers seats.Set, block proof.BlockID)
 		return true
 	}
 	top, err := h.Store.Top(block)
-	return err == nil && p.accounts(vouchers, block).Cleared(highest(top).Revision, old.Term, h.genesis).Len() >= h.genesis.Threshold
-}
-
-// accounts returns what some members have listed for a block. One that has been merged with no doubt has nothing above what we have.
-func (p *pastTerm) accounts(of seats.Set, block proof.BlockID) (accounts witness.Accounts) {
 	for seat, s := range p.sources {
-		if d := s.doubts[block]; of.Has(seat) {
-			ready := p.closed[seat] != nil && p.closed[seat].Ready
-			accounts = append(accounts, witness.Account{Seat: seat, Ready: ready, Top: d.held, Stack: d.stack})
+		mayBeProven := func(d doubt) bool { return h.mayBeProven(p, vouchers, block, top, d.held) }
+		if vouchers.Has(seat) && !slices.ContainsFunc(s.doubts[block], mayBeProven) {
+			plain.Add(seat)
 		}
 	}
-	return accounts
+	return err == nil && plain.Len() >= h.genesis.Threshold
+}
+
+// mayBeProven reports false if the vouchers show that a proposal was not proven, in p or before it.
+func (h *handover) mayBeProven(p *pastTerm, vouchers seats.Set, block proof.BlockID, top store.Top, held wire.Held) bool {
+	said := p.saidOf(block, held)
+	if held.Revision.Term >= p.request.Old.Term {
+		return held.Revision.Term == p.request.Old.Term && (vouchers&^said.holders).Len() < h.genesis.Threshold
+	}
+	// One honest member that was ready speaks for all earlier terms. It need not have the very proposal that they proved, since
+	// handovers once carried only the highest. So it must have nothing as high, and what it has beyond doubt is in our store by now.
+	return !held.Revision.After(top.Pending.Revision) || (vouchers&said.beneath).Len() <= h.genesis.Faults()
+}
+
+// A testimony is what the members of one term have listed, as it bears on one proposal.
+type testimony struct {
+	holders, witnesses seats.Set
+	beneath            seats.Set // they were ready, and have listed no doubt as high
+}
+
+func (p *pastTerm) saidOf(block proof.BlockID, held wire.Held) (t testimony) {
+	for seat, s := range p.sources {
+		doubts := s.doubts[block] // which are in order
+		if i, holds := slices.BinarySearchFunc(doubts, held, doubt.compare); holds {
+			if t.holders.Add(seat); doubts[i].vouched {
+				t.witnesses.Add(seat)
+			}
+		}
+		if p.closed[seat] != nil && p.closed[seat].Ready && (len(doubts) == 0 || held.Revision.After(doubts[len(doubts)-1].held.Revision)) {
+			t.beneath.Add(seat)
+		}
+	}
+	return t
 }
 
 // deliberating reports whether some term could be handed over but for doubts, which review will settle in time.
@@ -120,15 +152,19 @@ func (h *handover) review() {
 	}
 	h.reviewAt = now.Add(retryPause)
 	for _, s := range h.sources {
-		maps.DeleteFunc(s.doubts, func(_ proof.BlockID, d doubt) bool { return h.overtaken(d.proposal) })
+		for block, doubts := range s.doubts {
+			if s.doubts[block] = slices.DeleteFunc(doubts, func(d doubt) bool { return h.overtaken(d.proposal) }); len(s.doubts[block]) == 0 {
+				delete(s.doubts, block)
+			}
+		}
 	}
 	for _, p := range h.past {
 		h.reviewTerm(p)
 	}
 	for _, s := range h.sources {
 		if s.state == merged && len(s.queue) > 0 {
-			slices.SortFunc(s.queue, func(a, b proof.Proposal) int { return a.Block().Compare(b.Block()) })
-			s.state, s.queue = carrying, slices.CompactFunc(s.queue, func(a, b proof.Proposal) bool { return a.Block() == b.Block() })
+			slices.SortFunc(s.queue, func(a, b proof.Proposal) int { return a.Hash().Compare(b.Hash()) })
+			s.state, s.queue = carrying, slices.CompactFunc(s.queue, func(a, b proof.Proposal) bool { return a.Hash() == b.Hash() })
 			h.carry(s)
 		}
 	}
@@ -148,17 +184,23 @@ func (h *handover) reviewTerm(p *pastTerm) {
 		if s.state != merged {
 			continue
 		}
-		for block, d := range s.doubts {
-			all := p.accounts(^seats.Set(0), block)
-			switch holders := all.Holders(d.held).Len(); {
-			case all.Witnesses(d.held).Len() > f:
-				h.queue(s, d, true)
-			case least > f && holders < h.genesis.Threshold: // with t holders, too few could lack it for a wait to help
-			case least <= f && h.isVoid(d.proposal):
-				delete(s.doubts, block)
-			case holders >= least && !h.settles(p, vouchers, block):
-				h.queue(s, d, false)
+		for block := range s.doubts {
+			top, _ := h.Store.Top(block) // if that fails, so does settles
+			needed := sync.OnceValue(func() bool { return !h.settles(p, vouchers, block) })
+			var left []doubt
+			for _, d := range s.doubts[block] {
+				switch said := p.saidOf(block, d.held); {
+				case said.witnesses.Len() > f:
+					h.queue(s, d, true)
+				case least > f && said.holders.Len() < h.genesis.Threshold: // with t holders, too few could lack it for a wait to help
+				case least <= f && h.isVoid(d.proposal):
+					continue
+				case said.holders.Len() >= least && needed() && h.mayBeProven(p, vouchers, block, top, d.held):
+					h.queue(s, d, false)
+				}
+				left = append(left, d)
 			}
+			s.doubts[block] = left
 		}
 	}
 }
@@ -179,7 +221,15 @@ func (h *handover) vouchesFor(p *proof.Proposal) bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	t := h.find(h.hash)
-	return p.Grant == nil || t != nil && h.Uptime() < max(t.leaseEnd, t.learned+h.genesis.Timing.Lease.Std())
+	revocable := p.Grant != nil || h.guard(p.Collection).Recovery != nil
+	return !revocable || t != nil && h.Uptime() < max(t.leaseEnd, t.learned+h.genesis.Timing.Lease.Std())
+}
+
+func (m *Member) guard(collection proof.Key) record.Guard {
+	if m.Guard == nil {
+		return record.Guard{}
+	}
+	return m.Guard(collection)
 }
 
 // leastHolders returns how many make a proposal worth carrying over, for a block that lacks t members. The members who are yet to be merged

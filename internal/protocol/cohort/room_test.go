@@ -1,6 +1,7 @@
 package cohort_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -102,7 +103,7 @@ func TestAStrangerCannotUseUpAnOwnersDeletes(t *testing.T) {
 }
 
 // The owner has gathered votes and kept the proofs to itself, and a tombstone has superseded them.
-// The old member still has the proposals. The new one has opened its term, and has yet to inherit them.
+// The old member still has the proposals. The new one has opened its term.
 func TestANewMemberKnowsWhatExpiredProposalsWeigh(t *testing.T) {
 	if knownbug.Open(t, "store-15") {
 		return
@@ -311,4 +312,44 @@ func TestHonestUploadsAreNotShutOutByUnfinishedWrites(t *testing.T) {
 			t.Errorf("the uploads have %v votes", tally)
 		}
 	})
+}
+
+// This bounds store-15. A member that stays admits nothing more, and a newcomer admits one quota. So t votes take t newcomers or liars.
+func TestExpiryGivesAnOwnerNoMoreThanOneQuotaAtEachMember(t *testing.T) {
+	net, data, disk := prooftest.New(3, 4), make([]byte, 100_000), storetest.NewDisk(proof.StoreID{})
+	old := net.Seat(proof.Prefix{})
+	gather := func(m *cohort.Member, c *prooftest.Cohort) (voted []proof.Ref) {
+		tracker := new(quota.Tracker)
+		m.MayWrite = func(bid *proof.Bid, change *proof.Change) error {
+			if change == nil {
+				return nil
+			}
+			return tracker.Check(m.Store, proof.Prefix{}, bid, change, 1_000_000, false)
+		}
+		for seq := range uint64(50) {
+			if p := c.Propose("atlas", seq+1, data); rpc.Is[*wire.Vote](handle(m, &wire.Propose{Proposal: *p, Bytes: data})) {
+				voted = append(voted, p.Ref())
+			}
+		}
+		return voted
+	}
+	m := memberAt(net, old, 1, disk)
+	open(t, net, old, m)
+	first := gather(m, old)
+	keep(t, net, m.Store, old.Prove(tombstone(net, old, "atlas", 51)), nil)
+	var err error
+	for _, ref := range first {
+		err = errors.Join(err, m.Store.Expire(ref))
+	}
+	if left := m.Store.Usage().Pendings; errors.Join(err, m.Store.Close()) != nil || left > 0 || len(first) == 0 || len(first) > 10 {
+		t.Fatalf("%d proposals of %d are left: %v", left, len(first), err)
+	}
+	next := net.Seat(proof.Prefix{})
+	for disk, want := range map[*storetest.Disk]int{disk: 0, storetest.NewDisk(proof.StoreID{}): len(first)} {
+		m := firstMember(net, next, disk)
+		open(t, net, next, m)
+		if got := len(gather(m, next)); got != want {
+			t.Errorf("%d votes in the next term, want %d", got, want)
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -32,6 +31,7 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 	}
 	if !q.Revision.IsZero() {
 		head.Open = head.Open && m.hasLostNothing(q.Block, func(hole proof.Revision) bool { return hole == q.Revision })
+		head.Hidden = m.hides(q.Block, q.Revision)
 	}
 	if q.WithProof && !e.IsZero() {
 		if head.Copy, err = m.copyOf(e, q.MaxBytes); err != nil {
@@ -40,6 +40,15 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 		head.Held = e.Held && (e.Size > q.MaxBytes || head.Copy.HasBytes())
 	}
 	return head, nil
+}
+
+// hides reports whether an order to prune a revision is waiting. No order hides the newest, which is the one most asked for.
+func (m *Member) hides(block proof.BlockID, revision proof.Revision) bool {
+	if top, _ := m.Store.Top(block); !top.Newest.Revision.After(revision) {
+		return false
+	}
+	orders, _ := m.Store.Hiding(block, revision.Next())
+	return len(orders) > 0
 }
 
 // hasLostNothing reports whether the store knows of no loss at the top of a block, and of no hole that matters below it.
@@ -68,11 +77,7 @@ func (m *Member) served(block proof.BlockID, revision proof.Revision) (store.Top
 	if revision.IsZero() {
 		return m.Store.Top(block)
 	}
-	next := proof.Revision{Term: revision.Term, Seq: revision.Seq + 1}
-	if revision.Seq == math.MaxUint64 {
-		next.Term++
-	}
-	entries, err := m.Store.Revisions(block, next, 2)
+	entries, err := m.Store.Revisions(block, revision.Next(), 2)
 	if len(entries) == 0 || entries[0].Revision != revision {
 		return store.Top{}, err
 	}

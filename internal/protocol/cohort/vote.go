@@ -64,7 +64,7 @@ func (m *Member) permit(r *wire.MayWrite) (wire.Message, error) {
 	if err == nil && r.Change != nil {
 		err = m.reprieve(&bid, r.Change, m.Store.Admits(bid.Block(), r.Change))
 	}
-	return &wire.Permit{Standing: standing}, err
+	return &wire.Permit{Standing: standing, Limited: m.guard(bid.Collection).Limits(bid.Writer())}, err
 }
 
 // takesSeq reports whether a bid's seq is low enough for the block's newest term.

@@ -5,6 +5,7 @@ package council
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -60,6 +61,21 @@ func Any[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Message,
 		return none, err
 	}
 	return none, fmt.Errorf("%w from the stewards: %v", rpc.ErrUnreachable, errors.Join(append(failures, link.Err())...))
+}
+
+// answersTo yields the answers to a request that so many nodes have just been sent, until all have come or the time is up.
+func answersTo(link rpc.Link, request wire.Message, asked int, timeout time.Duration) iter.Seq[rpc.Answer] {
+	return func(yield func(rpc.Answer) bool) {
+		for until := link.Now().Add(timeout); asked > 0; {
+			a, ok := link.Next(until)
+			if ok && a.Request != request {
+				continue
+			}
+			if asked--; !ok || !yield(a) {
+				return
+			}
+		}
+	}
 }
 
 // anySeat spreads callers over the stewards. It draws on the link's clock, so that a simulated run can be replayed.
@@ -126,15 +142,7 @@ func followSeeds(link rpc.Link, v *proof.Verifier) bool {
 	for _, seed := range seeds {
 		link.Ask(seed, request, seedTimeout)
 	}
-	for left, until := len(seeds), link.Now().Add(seedTimeout); left > 0; {
-		a, ok := link.Next(until)
-		if !ok {
-			break
-		}
-		if a.Request != request {
-			continue
-		}
-		left--
+	for a := range answersTo(link, request, len(seeds), seedTimeout) {
 		if reply, err := rpc.As[*wire.Located](a); err == nil && v.Follow(reply.Successions) == nil && len(v.Successions()) > request.Successions {
 			return true
 		}

@@ -17,15 +17,7 @@ func AskWaiting(link rpc.Link, stewards proof.Council, timeout time.Duration) ma
 	for _, s := range stewards {
 		link.Ask(s.Contact, request, timeout)
 	}
-	for until, left := link.Now().Add(timeout), len(stewards); left > 0; {
-		a, ok := link.Next(until)
-		if !ok {
-			break
-		}
-		if a.Request != request {
-			continue
-		}
-		left--
+	for a := range answersTo(link, request, len(stewards), timeout) {
 		if answer, err := rpc.As[*wire.Waiting](a); err == nil {
 			answers[a.From.ID] = answer
 		} else if errors.Is(err, wire.ErrFull) {

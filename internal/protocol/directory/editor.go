@@ -14,15 +14,16 @@ import (
 type Editor struct {
 	table *Table
 	cells map[proof.Key]int // of the peers that are listed
+	ids   map[int]proof.Key // of those, by cell
 	free  []int             // the peers' cells that have been emptied, in order
 }
 
 // NewEditor returns an editor that goes on from t.
 func NewEditor(t *Table) *Editor {
-	e := &Editor{table: t, cells: make(map[proof.Key]int)}
+	e := &Editor{table: t, cells: make(map[proof.Key]int), ids: make(map[int]proof.Key)}
 	for c := range t.changes(0, 0) {
 		if peer, ok := contactIn(c); ok {
-			e.cells[peer.ID] = c.Index
+			e.cells[peer.ID], e.ids[c.Index] = c.Index, peer.ID
 		} else if c.Index%2 == 1 {
 			e.free = append(e.free, c.Index)
 		}
@@ -46,26 +47,31 @@ func (e *Editor) Publish(charters []*proof.Charter, roll Roll) {
 	for _, ch := range charters {
 		_, high := ch.Prefix.Halves() // which had members of its own, if the charter is a merger's
 		for _, p := range []proof.Prefix{ch.Prefix, high} {
-			former, _ := e.table.Cohort(p.First())
-			for _, peer := range former {
-				if index, listed := e.cells[peer.ID]; listed && !roll.Seated(peer.ID) {
+			former, _ := e.table.row(p.First())
+			for _, index := range former.members {
+				if id, listed := e.ids[index]; listed && !roll.Seated(id) {
 					at, _ := slices.BinarySearch(e.free, index)
 					e.free = slices.Insert(e.free, at, index)
-					delete(e.cells, peer.ID)
+					delete(e.cells, id)
+					delete(e.ids, index)
 					written = append(written, record.Cell{Index: index, Term: ch.Term})
 				}
 			}
 		}
 	}
+	current := make(map[int]bool) // the peers' cells that have been looked at
 	for _, ch := range charters {
 		r := row{prefixBits: ch.Prefix.Len}
 		for _, member := range ch.Members {
 			_, listed := e.cells[member.ID]
-			index, value := e.cellFor(member.ID), codec.Encode(new(roll.Contact(member.ID)))
-			if !listed || !bytes.Equal(e.table.cell(index).Value, value) {
+			index := e.cellFor(member.ID)
+			if r.members = append(r.members, index); current[index] {
+				continue
+			}
+			current[index] = true
+			if value := codec.Encode(new(roll.Contact(member.ID))); !listed || !bytes.Equal(e.table.cell(index).Value, value) {
 				written = append(written, record.Cell{Index: index, Term: ch.Term, Value: value})
 			}
-			r.members = append(r.members, index)
 		}
 		written = append(written, record.Cell{Index: cellOf(ch.Prefix), Term: ch.Term, Value: codec.Encode(&r)})
 	}
@@ -83,6 +89,6 @@ func (e *Editor) cellFor(id proof.Key) int {
 	default:
 		index = 2*len(e.cells) + 1
 	}
-	e.cells[id] = index
+	e.cells[id], e.ids[index] = index, id
 	return index
 }

@@ -93,6 +93,7 @@ func New(c Config) *Peer {
 		MayWrite:     p.mayWrite,
 		Reprieve:     p.reprieve,
 		WritersSince: func(collection proof.Key) proof.Term { return p.Agent.WritersSince(collection) },
+		Guard:        func(collection proof.Key) record.Guard { return p.Agent.Guard(collection) },
 		HoldVote:     c.HoldVote,
 		Pull:         func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.Repairer.Pull(link, prefix) },
 		Superseded:   func() { p.Agent.Nudge() },
@@ -113,11 +114,11 @@ func New(c Config) *Peer {
 		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving, Predecessors: p.Member.Predecessors, Acknowledge: p.Member.Acknowledge,
 		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
-		Horizons: p.Agent.Horizons, ReportDated: p.Agent.ReportDated,
+		Horizons: p.Agent.Horizons, ReportDated: p.Agent.ReportDated, Leaving: p.Agent.Leaving,
 		Learn: p.learn, FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, EndLosses: p.Agent.EndLosses, SaveFindings: c.SaveFindings,
 	})
 	p.Member.Accept, p.Member.Published, p.Member.Bytes = p.Repairer.Accept, p.Repairer.Published, p.Repairer.Bytes
-	p.Agent.Filling = p.Repairer.WakeFetch
+	p.Agent.Filling, p.Agent.Copying = p.Repairer.WakeFetch, p.Repairer.Copying
 	p.Jobs = p.Repairer.Jobs()
 	return p
 }
@@ -157,6 +158,8 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return new(wire.Done)
 	case *wire.Draft:
 		return p.draft(from, r)
+	case *wire.Deliver:
+		return p.deliver(from, r)
 	case *wire.Supply:
 		return orFailure(p.Stage.Supply(r))
 	case *wire.FetchStaged:

@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"errors"
+
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -21,6 +23,18 @@ func (p *Peer) draft(from proof.Key, r *wire.Draft) wire.Message {
 	staged, err := p.Stage.Open(from, r)
 	if err == nil {
 		staged.Standing = permit.Standing
+	}
+	return orFailure(staged, err)
+}
+
+// deliver stages a whole copy, which may have overtaken its draft.
+func (p *Peer) deliver(from proof.Key, r *wire.Deliver) wire.Message {
+	staged, err := p.Stage.Deliver(r)
+	if errors.Is(err, wire.ErrMissing) {
+		if reply := p.draft(from, &r.Draft); !rpc.Is[*wire.Staged](reply) {
+			return reply
+		}
+		staged, err = p.Stage.Deliver(r)
 	}
 	return orFailure(staged, err)
 }

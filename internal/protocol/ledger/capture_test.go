@@ -32,6 +32,7 @@ const (
 type siege struct {
 	*network
 	dice    *rand.Rand
+	disks   disks
 	honest  []*peer
 	gangs   []*gang
 	issued  []*Charter // by the last block
@@ -39,6 +40,18 @@ type siege struct {
 	rotated int // honest peers that have been replaced
 	moves   int // seats that have changed hands
 }
+
+// disks are what invitations vouch for: one of some sizes for each honest peer, and one size for a gang's. Zero is the default.
+type disks struct {
+	honest []int64
+	gang   int64
+}
+
+var (
+	equalDisks = disks{honest: []int64{0}}
+	// Here too, a gang has a hundredth of all that is vouched for.
+	mixedDisks = disks{[]int64{50e9, 50e9, 50e9, 250e9, 1e12}, 280e9}
+)
 
 // A gang is one attacker's identities. They all want seats in the target's cohort.
 type gang struct {
@@ -102,7 +115,12 @@ const (
 
 // newSiege founds a network in which each strategy has a gang, with a target of its own.
 func newSiege(t testing.TB, seed uint64, strategies ...strategy) *siege {
+	return newSiegeOf(t, equalDisks, seed, strategies...)
+}
+
+func newSiegeOf(t testing.TB, disks disks, seed uint64, strategies ...strategy) *siege {
 	s := &siege{
+		disks:   disks,
 		network: newNetwork(t, 0, public, func(g *proof.Genesis) { g.FoundingPeers = siegePeers }),
 		dice:    rand.New(rand.NewPCG(seed, 0)),
 	}
@@ -132,7 +150,10 @@ func (s *siege) random() (h proof.Hash) {
 
 func (s *siege) newcomer(capacity int64) *peer {
 	id := proof.Key(s.random())
-	offer := record.Offer{Uses: 1, Expires: s.now.Add(proof.Duration(time.Hour))}
+	offer := record.Offer{Uses: 1, Expires: s.now.Add(proof.Duration(time.Hour)), CapacityBytes: s.disks.gang}
+	if capacity == 0 { // only gangs boast
+		offer.CapacityBytes = s.disks.honest[int(id[0])%len(s.disks.honest)]
+	}
 	s.enter(id, &record.Admission{Invitation: record.Invitation{Offer: offer, Inviter: s.inviter.Key(), Bearer: id}}, capacity)
 	return s.peers[id]
 }
@@ -233,7 +254,11 @@ func (g *gang) luckiest(s *siege) (target proof.BlockID) {
 }
 
 // The whole year is run with -siege-days 365 -siege-seeds 20 -timeout 0.
-func TestOnePercentOfThePeersCannotCaptureAChosenCohort(t *testing.T) {
+func TestOnePercentOfThePeersCannotCaptureAChosenCohort(t *testing.T) { besiege(t, equalDisks) }
+
+func TestOnePercentOfTheCapacityCannotCaptureAChosenCohort(t *testing.T) { besiege(t, mixedDisks) }
+
+func besiege(t *testing.T, disks disks) {
 	slow.Test(t)
 	most := make([][]int, len(strategies)) // by strategy and seed
 	for i := range most {
@@ -243,7 +268,7 @@ func TestOnePercentOfThePeersCannotCaptureAChosenCohort(t *testing.T) {
 		for seed := range *siegeSeeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				s := newSiege(t, seed, strategies...)
+				s := newSiegeOf(t, disks, seed, strategies...)
 				s.gangs[hindsight].target = s.gangs[hindsight].luckiest(s)
 				s.last(*siegeDays)
 				for i, g := range s.gangs {

@@ -53,10 +53,11 @@ func (s *State) NextDeadline() (deadline proof.Time, ok bool) {
 	}
 	byDate(s.dates.next())
 	byDate(s.turns.next())
+	byDate(s.nextRecovery())
 	byDate(s.beacon.renewed.Add(s.timing.Heartbeat), s.beacon.spent && !s.beacon.collecting)
 	byDate(s.beacon.closesAt, s.beacon.closesAt != 0)
 	byUptime(s.waits.next())
-	byUptime(s.resizeAt, s.resizeAt != 0)
+	byUptime(s.resizeDue(), s.resizeAt != 0)
 	at, set := s.silences.next()
 	byUptime(max(at, s.outage.until), set && s.outage.phase != dark)
 	return deadline, ok

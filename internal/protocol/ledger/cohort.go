@@ -155,7 +155,7 @@ func (s *State) markReady(c *cohort, member int, progress record.Progress) {
 		return
 	}
 	if !c.isReady() {
-		s.unready--
+		delete(s.unready, c.prefix())
 		c.readyAt, c.stall = s.clock.up, stopwatch{}
 		if c.moved {
 			c.moved, c.settles = false, s.clock.now.Add(s.timing.Handover)
@@ -279,8 +279,8 @@ func (s *State) tally(c *cohort, sign int) {
 			st.load += sign * breadth(c.prefix().Len)
 		}
 	}
-	if !c.isReady() {
-		s.unready += sign
+	if delete(s.unready, c.prefix()); !c.isReady() && sign > 0 {
+		s.unready[c.prefix()] = c
 	}
 	if delete(s.incomplete, c.prefix()); c.charter.Incomplete() && sign > 0 {
 		s.incomplete[c.prefix()] = c

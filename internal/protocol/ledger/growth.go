@@ -11,6 +11,7 @@ import (
 // Prefixes split as the network grows, and merge again when it shrinks. A merge
 // moves half of all bytes, so a split waits for growth that is likely to last: peers
 // that inviters have vouched for in small numbers, and that have stayed for a long time.
+// From level 5 it waits only a seventh as long if there are too few seats for all to have one.
 
 const (
 	// maxSponsored is how many peers of one sponsor count towards a split. It is
@@ -18,6 +19,13 @@ const (
 	maxSponsored = 16
 
 	reviewsPerHeartbeat = 256
+
+	// Cohorts are made small enough for small peers to hold one. But that is not done for the smallest fiftieth
+	// of the peers, nor for those with under a 256th of the mean weight, nor beyond the cohorts that 100,000 peers have.
+	smallestLeftOut, mostBelowMean, maxFineDepth = 50, 256, 17
+
+	// crowdedSeats is as many as splits may give to a peer that has far more than its share.
+	crowdedSeats = 256
 )
 
 // sponsorOf returns whom an invitation's peers are counted under: their operator, or else the invitation itself.
@@ -46,7 +54,27 @@ func (s *State) depthFor(peers int) uint8 {
 	return uint8(min(bits.Len(uint(cohorts))-1, proof.MaxPrefixBits))
 }
 
-// resize issues the first charters. Later it doubles or halves the cohorts whenever their number has
+// fineDepth returns the shortest prefixes at which a small peer's share is a whole seat, if only so many of the pool counted.
+// It goes by what invitations vouch for, so that nobody can multiply the cohorts by claiming little.
+func (s *State) fineDepth(counted int) uint8 {
+	n, peers := int64(s.genesis.CohortSize), int64(s.pool.size())
+	if s.Level() < record.Level5 || peers <= n {
+		return 0
+	}
+	whole, smaller := s.wholeWeight(), 0
+	for _, b := range s.pool.grants {
+		if b.weight*peers*mostBelowMean < whole*n {
+			continue
+		}
+		if smaller += b.peers; int64(smaller*smallestLeftOut) > peers {
+			cohorts := min(max((whole+b.weight-1)/b.weight*int64(counted)/peers, 1), 1<<maxFineDepth)
+			return min(uint8(bits.Len64(uint64(cohorts-1))), s.depthFor(int(whole*n/b.weight*int64(counted)/peers)))
+		}
+	}
+	return 0
+}
+
+// resize issues the first charters. Later it splits or merges the cohorts whenever their number has
 // been wrong for a whole WriteOff, which is how long the network waits before it calls a change lasting.
 func (s *State) resize() {
 	switch wanted := s.wantedDepth(); {
@@ -58,26 +86,53 @@ func (s *State) resize() {
 		s.resizeAt = 0
 	case s.resizeAt == 0:
 		s.resizeAt = s.clock.up + span(s.timing.WriteOff)
-	case s.resizeAt <= s.clock.up:
+	case s.resizeDue() <= s.clock.up:
 		s.setDepth(wanted)
 		s.resizeAt = 0
 		s.resize()
 	}
 }
 
-// wantedDepth returns the length that prefixes should have next. There are never fewer cohorts than at the founding.
+// short reports whether the cohorts are too few for the peers all to have a seat.
+func (s *State) short() bool { return s.fineDepth(s.pool.vouched) > s.depth }
+
+// resizeDue returns when the number of cohorts changes, if it stays wrong.
+func (s *State) resizeDue() uptime {
+	if s.resizeAt != 0 && s.short() {
+		return s.resizeAt - span(s.timing.WriteOff)*6/7
+	}
+	return s.resizeAt
+}
+
+// wantedDepth returns the length that prefixes should have next. There are never fewer cohorts than the genesis asks for.
 func (s *State) wantedDepth() uint8 {
+	least := max(s.depthFor(s.pool.vouched), s.fineDepth(s.pool.vouched))
+	most := max(s.depthFor(max(s.pool.size(), s.genesis.FoundingPeers)), s.fineDepth(s.pool.size()))
 	switch {
-	case s.depthFor(s.pool.vouched) > s.depth:
+	case s.short():
+		return least
+	case least > s.depth:
 		return s.depth + 1
-	case s.depthFor(max(s.pool.size(), s.genesis.FoundingPeers)) < s.depth:
+	case most >= s.depth:
+		return s.depth
+	case s.Level() < record.Level5:
 		return s.depth - 1
 	}
-	return s.depth
+	return most
+}
+
+// hasRoomToSplit holds a split back while a member has very many seats, and far more than its share. Otherwise
+// the founders of a network that has grown a thousandfold would have to run ten thousand cohorts each.
+func (r *review) hasRoomToSplit() bool {
+	crowded := func(st seat) bool {
+		return len(st.seats) >= crowdedSeats && st.seatable() && st.load > 4*r.fairLoad(st.peer)
+	}
+	return r.Level() < record.Level5 || !slices.ContainsFunc(r.seats, crowded) || r.reached(r.clock.now.Add(r.timing.Handover))
 }
 
 func (s *State) found() {
-	s.depth = s.depthFor(s.genesis.FoundingPeers)
+	s.depth = max(s.depthFor(s.genesis.FoundingPeers), s.fineDepth(s.genesis.FoundingPeers))
+	s.rescale()
 	for k := range uint64(1) << s.depth {
 		prefix := proof.Prefix{Bits: k << (64 - s.depth), Len: s.depth}
 		seats := make([]seat, s.genesis.CohortSize)
@@ -94,6 +149,7 @@ func (s *State) found() {
 // setDepth has every cohort split, or start to merge, a few in each heartbeat.
 func (s *State) setDepth(depth uint8) {
 	s.depth = depth
+	s.rescale()
 	s.bookReviews()
 	s.bookTurns() // smaller seats fit where larger ones did not
 }

@@ -30,7 +30,13 @@ var (
 
 // maxAttended bounds the cohorts and peers that one block attends to.
 // The rest stay due, so another block follows at once.
-const maxAttended = 2048
+// No heartbeat is answered during a block, and at 100,000 peers the bound of level 4 lets one take over half a second.
+func (s *State) maxAttended() int {
+	if s.Level() < record.Level5 {
+		return 2048
+	}
+	return 512
+}
 
 // State is the ledger. Its queries and Check may run together, but not during a
 // block. What they return is never changed afterwards, and must not be.
@@ -58,7 +64,7 @@ type State struct {
 	cohorts      map[proof.Prefix]*cohort
 	depth        uint8  // the length to which prefixes are being split or merged
 	resizeAt     uptime // when that will change by one; zero while it suits the number of peers
-	unready      int
+	unready      map[proof.Prefix]*cohort
 	incomplete   map[proof.Prefix]*cohort
 	concentrated int // cohorts in which one operator has more than f seats
 	queues       [needs]queue
@@ -97,7 +103,8 @@ func New(g *proof.Genesis) *State {
 		beacon:      beacon{seed: g.Network},
 		memory:      newMemory(),
 		peers:       make(map[proof.Key]*peer),
-		pool:        pool{sponsors: make(map[proof.Hash]int)},
+		pool:        pool{ring: newRing(0), sponsors: make(map[proof.Hash]int)},
+		unready:     make(map[proof.Prefix]*cohort),
 		incomplete:  make(map[proof.Prefix]*cohort),
 		cohorts:     make(map[proof.Prefix]*cohort),
 		editor:      directory.NewEditor(new(directory.Table)),
@@ -113,7 +120,9 @@ func (s *State) Hash() proof.Hash { return s.hash }
 // Begin starts a block at a running time: one that advances as time passes, and
 // does not step when wall clocks do. It never runs backwards, whatever now says.
 func (s *State) Begin(now proof.Time) {
-	s.followWall(s.clock.advance(now, s.timing))
+	elapsed := s.clock.advance(now, s.timing)
+	s.followWall(elapsed)
+	s.lapseConfirmations(elapsed)
 	s.rise()
 }
 
@@ -143,6 +152,7 @@ func (s *State) End() Outcome {
 		s.beacon.close(s.clock.now, s.timing, s.Council())
 		s.drawLots()
 		s.resize()
+		s.shareOut()
 		s.attend()
 		s.seal()
 		s.beginSuccession()
@@ -156,13 +166,13 @@ func (s *State) End() Outcome {
 
 // attend reviews cohorts before it balances peers, which can wait.
 func (s *State) attend() {
-	for range maxAttended {
+	for work := 0; work < s.maxAttended(); work++ {
 		if prefix, ok := s.waits.take(s.clock.up); ok {
 			s.review(s.cohorts[prefix])
 		} else if prefix, ok := s.dates.take(s.clock.now); ok {
 			s.review(s.cohorts[prefix])
 		} else if id, ok := s.turns.take(s.clock.now); ok {
-			s.takeTurn(s.peers[id])
+			work += s.takeTurn(s.peers[id])
 		} else {
 			return
 		}
@@ -192,10 +202,19 @@ func (s *State) prepare(checked record.Checked) (change, error) {
 		return s.depart(tx.Sender, body)
 	case *record.Ready:
 		return s.ready(tx.Sender, body)
+	case *record.Behind:
+		return s.fallBehind(tx.Sender, body)
 	case *record.Dated:
 		return s.dated(tx.Sender, body)
-	case *record.Register:
-		return s.register(tx.Sender, body)
+	case *record.Register, *record.Amend:
+		b := s.asAmend(tx)
+		register, err := s.register(b.Collection, &b.Register)
+		if err != nil {
+			return nil, err
+		}
+		return s.guard(tx.Sender, b, register)
+	case *record.Recover:
+		return s.recover(tx.Sender, body)
 	case *record.Cancel:
 		return s.cancel(tx.Sender, body)
 	case *record.LossesEnded:

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -24,12 +25,58 @@ func (s *State) scheduleRaise(level record.Level, from proof.Term) (change, erro
 	case level == l.Next && from == l.From:
 		return nil, fmt.Errorf("%w: that raise is agreed already", ErrStale)
 	default:
-		return func() { l.Next, l.From = level, from }, nil
+		return func() {
+			s.dropConfirmations()
+			l.Next, l.From = level, from
+		}, nil
 	}
 }
 
 // Rising reports whether the next block is the first at the next level.
-func (s *State) Rising() bool { return s.levels.Next != 0 && s.levels.From <= s.nextTerm() }
+func (s *State) Rising() bool { return s.raiseIsDue() && !s.AwaitsConfirmation() }
+
+func (s *State) raiseIsDue() bool { return s.levels.Next != 0 && s.levels.From <= s.nextTerm() }
+
+// AwaitsConfirmation reports whether the epoch that was named for a raise has come. Nodes may have been turned back since the
+// votes were cast. So from level 5 the raise then waits until a quorum of running stewards finds it safe, and votes for it at once.
+func (s *State) AwaitsConfirmation() bool {
+	return s.Level() >= record.Level5 && s.raiseIsDue() && s.levels.From != 0
+}
+
+func (s *State) confirmation() record.Motion {
+	return record.Motion{Action: record.RaiseLevel, Level: s.levels.Next}
+}
+
+func (s *State) isConfirmation(m *record.OpenMotion) bool {
+	return m.ID() == new(s.confirmation()).ID()
+}
+
+// ConfirmRaise returns the vote by which a steward says whether it finds that raise safe, or nil if the ledger needs none.
+func (s *State) ConfirmRaise(steward proof.Secret, safe bool) *record.Tx {
+	id := steward.Key()
+	seat, vote := s.Council().Seat(id), &record.Vote{Motion: s.confirmation(), Withdraw: !safe}
+	voted := s.council.votes(id, s.isConfirmation) > 0
+	if seat < 0 || !s.AwaitsConfirmation() || voted == safe {
+		return nil
+	}
+	if _, err := s.vote(seat, vote); err != nil {
+		return nil
+	}
+	return record.SignSerial(s.genesis.Network, steward, s.Serial(id, vote.Kind())+1, vote)
+}
+
+// lapseConfirmations has the stewards confirm again once in a lease, so that the word of one that has stopped does not go on counting.
+func (s *State) lapseConfirmations(elapsed proof.Time) {
+	if lease := proof.Time(0).Add(s.timing.Lease); s.AwaitsConfirmation() && s.clock.now%lease < elapsed {
+		s.dropConfirmations()
+	}
+}
+
+func (s *State) dropConfirmations() {
+	if s.AwaitsConfirmation() {
+		s.council.motions = slices.DeleteFunc(s.council.motions, s.isConfirmation)
+	}
+}
 
 // Outgrown says why this program must not begin the next block, if it must not.
 func (s *State) Outgrown() error {
@@ -65,5 +112,6 @@ func (s *State) rise() {
 
 // enterLevel5 adapts the state of a network that has just been raised from level 4.
 func (s *State) enterLevel5() {
+	s.reweigh()
 	s.renewCharters()
 }

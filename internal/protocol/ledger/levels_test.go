@@ -90,3 +90,37 @@ func TestAProgramCountsTheVotesForALevelThatItLacksAndStopsBeforeIt(t *testing.T
 		t.Errorf("a snapshot of the next level gets %v", err)
 	}
 }
+
+func TestFromLevel5ARaiseAtANamedEpochWaitsForAQuorumThatFindsItSafeThen(t *testing.T) {
+	n := newNetwork(t, 7)
+	from := n.Status().Epoch + 3
+	for _, steward := range n.stewards[:3] {
+		n.send(steward, &record.Vote{Motion: record.Motion{Action: record.RaiseLevel, Level: record.NewestLevel + 1, Through: from}})
+	}
+	if n.run(0); n.ConfirmRaise(n.stewards[0], true) != nil {
+		t.Fatal("a steward confirms before the epoch")
+	}
+	for n.Status().Epoch <= from {
+		n.send(n.stewards[0], &record.Stamps{})
+		n.run(0)
+	}
+	say := func(steward int, safe, rises bool) {
+		t.Helper()
+		tx := n.ConfirmRaise(n.stewards[steward], safe)
+		if tx == nil {
+			t.Fatalf("the steward has nothing to say at %+v", n.Levels())
+		}
+		if err := n.try(tx); err != nil || n.Rising() != rises || n.ConfirmRaise(n.stewards[steward], safe) != nil {
+			t.Fatalf("the levels are %+v, and the motions %+v: %v", n.Levels(), n.Motions(), err)
+		}
+		n.reopen()
+	}
+	say(0, true, false)
+	say(1, true, false)
+	say(1, false, false)
+	say(2, true, false)
+	n.run(n.g.Timing.Lease.Std()) // in which steward 0 has stopped
+	say(1, true, false)
+	say(2, true, false)
+	say(3, true, true)
+}

@@ -32,6 +32,12 @@ type peer struct {
 	seats []*cohort // in order of prefix
 	load  int       // the sum of the breadths of those that are not bare
 
+	weight, grantedWeight int64 // of its capacity, and of what was vouched for
+	onRing                int   // how many of its points are
+
+	behind       []proof.Prefix // where it says that it is still copying
+	behindNumber uint64         // of that list
+
 	away        absences
 	vacated     []proof.Prefix // where it may have a place in a seat's line, or a term to hand over
 	forfeitedAt proof.Time     // it has no claim to seats that it had left by then
@@ -106,7 +112,7 @@ func (s *State) enrolNew(id proof.Key, b *record.Enrol, hash proof.Hash) (change
 func (p *peer) enrol(b *record.Enrol, hash proof.Hash) {
 	p.VotingKey, p.Store, p.Addrs, p.Capacity, p.Full = b.VotingKey, b.Store, b.Addrs, b.CapacityBytes, b.Full
 	p.Enrolment, p.Presence, p.Leaving, p.silentTo = hash, record.Live, false, 0
-	p.Departed, p.handing = false, nil
+	p.Departed, p.handing, p.behind, p.behindNumber = false, nil, nil, 0
 }
 
 func (s *State) leave(id proof.Key, b *record.Leave) (change, error) {
@@ -162,18 +168,13 @@ func (s *State) update(p *peer, edit func()) {
 	edit()
 	p.changed = s.history.epochs
 	s.count(p, +1)
-	switch is := p.seatable(); {
-	case is && !was:
-		// Only with so few peers can a cohort have found nobody to seat.
-		if s.pool.size() <= s.genesis.CohortSize+1 {
-			for c := range s.within(proof.Prefix{}) {
-				s.wake(c)
-			}
+	// Only with so few peers can a cohort have found nobody to seat.
+	if p.seatable() && !was && s.pool.size() <= s.genesis.CohortSize+1 {
+		for c := range s.within(proof.Prefix{}) {
+			s.wake(c)
 		}
-		s.pool.add(p)
-	case was && !is:
-		s.pool.remove(p)
 	}
+	s.placeOnRing(p)
 	if p.Presence != record.Silent {
 		s.silences.cancel(p.ID)
 	}
@@ -182,18 +183,6 @@ func (s *State) update(p *peer, edit func()) {
 	for _, c := range p.seats {
 		c.digestAddrs()
 		s.wake(c)
-	}
-}
-
-// count adds p to the totals, or with a sign of -1 takes it out.
-func (s *State) count(p *peer, sign int) {
-	if !p.Leaving {
-		s.census[p.Presence] += sign
-	}
-	if p.seatable() {
-		s.pool.peers += sign
-		s.pool.weight += sign * p.weight()
-		s.pool.vouch(p.sponsor, sign)
 	}
 }
 
@@ -215,7 +204,7 @@ func (s *State) Watched(steward proof.Key) iter.Seq2[proof.Key, bool] { return s
 // ListenedFor is like Watched, but also yields the leavers and convicts that a handover still needs.
 func (s *State) ListenedFor(steward proof.Key) iter.Seq2[proof.Key, bool] {
 	needed := make(map[proof.Key]bool)
-	for _, c := range s.cohorts {
+	for _, c := range s.unready {
 		for _, id := range c.oldMembers() {
 			needed[id] = true
 		}

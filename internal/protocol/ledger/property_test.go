@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -204,6 +205,7 @@ func (a *auditor) auditState() {
 }
 
 func TestInvariantsHoldThroughChaosAndItEnds(t *testing.T) {
+	slow.EvenIfShort(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

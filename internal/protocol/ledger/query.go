@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -147,7 +148,7 @@ func (s *State) Status() record.Status {
 	peers[record.Evicted] += len(s.memory.banned)
 	return record.Status{
 		Epoch: s.history.epochs, Time: s.wall(), Peers: peers, Outage: s.outage.phase != normal,
-		Cohorts: len(s.cohorts), Unready: s.unready, Incomplete: len(s.incomplete), Concentrated: s.concentrated, Filed: s.cases.count() + len(s.spills),
+		Cohorts: len(s.cohorts), Unready: len(s.unready), Incomplete: len(s.incomplete), Concentrated: s.concentrated, Filed: s.cases.count() + len(s.spills),
 		Collections: len(s.registry.byOwner), Registry: s.registry.version(), Reports: s.reports.counts,
 		Acknowledged: s.reports.acknowledged, Accepted: s.reports.accepted,
 	}
@@ -158,3 +159,24 @@ func (s *State) Seated(id proof.Key) bool { return s.peers[id] != nil && len(s.p
 
 // Directory returns the newest edition of the directory, and its path to the root of the epoch that issued it.
 func (s *State) Directory() (*directory.Table, proof.Path) { return s.editor.Table(), s.editionPath }
+
+// Share returns how much of all blocks a peer holds, and how much it should.
+func (s *State) Share(id proof.Key) (share record.PeerShare) {
+	p := s.peers[id]
+	if p == nil {
+		return share
+	}
+	share = record.PeerShare{VouchedBytes: p.granted, Seats: len(p.seats), Behind: len(p.behind), Held: record.Breadth(p.load)}
+	if p.seatable() {
+		share.Due = record.Breadth(s.fairLoad(p))
+	}
+	return share
+}
+
+// AwayFor returns how long a peer has been silent or absent.
+func (s *State) AwayFor(id proof.Key) time.Duration {
+	if p := s.peers[id]; p != nil && (p.Presence == record.Silent || p.Presence == record.Absent) {
+		return between(p.away.began, s.clock.now).Std()
+	}
+	return 0
+}

@@ -46,10 +46,7 @@ func (s *State) enter(cl *Collection) {
 }
 
 func (s *State) register(owner proof.Key, b *record.Register) (change, error) {
-	entry := record.Collection{Owner: owner}
-	if old := s.registry.byOwner[owner]; old != nil {
-		entry = old.Collection
-	}
+	entry := s.entryOf(owner)
 	if b.Previous != entry.Version {
 		return nil, ErrStale
 	}

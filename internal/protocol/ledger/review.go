@@ -62,7 +62,7 @@ func (s *State) review(c *cohort) {
 		return // until a member returns or a peer joins
 	}
 	stalled, healed, writtenOff := r.stalled(), r.healed(), r.writtenOff()
-	if r.calm(c) && c.prefix().Len < s.depth {
+	if r.calm(c) && c.prefix().Len < s.depth && r.hasRoomToSplit() {
 		low, high := c.prefix().Halves()
 		s.supersede(c, s.successor(c, low, c.seats), s.successor(c, high, r.seats))
 		return
@@ -328,7 +328,7 @@ func (r *review) rotate() bool {
 			continue
 		}
 		p := r.heir(r.prefix(), r.seats, i)
-		if p != nil && (st.Leaving || !p.Full && clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
+		if p != nil && (st.Leaving || !p.Full && !r.staysOn(r.prefix(), st.peer) && clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
 			r.seats[i] = r.pass(r.prefix(), st, p)
 			return true
 		}

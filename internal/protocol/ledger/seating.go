@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -11,7 +10,8 @@ import (
 
 // Who may sit in a cohort is decided by lot, and who does sit there by load.
 //
-// Each identity draws one lot in its life, which fixes its points on a ring. A
+// Each identity draws one lot in its life, which fixes its points on a ring. It has
+// as many as its weight buys, and weighs at most what its invitation vouches for. A
 // cohort's candidates are the first few peers on the ring from its prefix on,
 // and no seat is ever given to anyone else. A peer can change its load, its
 // capacity and its presence as it likes, but none of those brings it any nearer.
@@ -19,17 +19,6 @@ import (
 // candidatesPerSeat sets how many candidates a cohort has. More would move fewer
 // seats and bring more attackers within reach; journal/seating.md has the figures.
 const candidatesPerSeat = 2
-
-// A pool is the peers that can be given a seat.
-type pool struct {
-	ring
-	peers    int
-	weight   int                // the sum of theirs
-	sponsors map[proof.Hash]int // how many of them each has
-	vouched  int                // how many of them count towards a split
-}
-
-func (pl *pool) size() int { return pl.peers }
 
 // drawLots gives each newcomer its lot, once the beacon has a seed that nobody
 // could know when it was admitted. Otherwise it could choose its identity to suit.
@@ -57,9 +46,9 @@ func (s *State) candidates(prefix proof.Prefix) []*peer {
 
 // candidacies returns the cohorts of which p is a candidate. They lie just before its points.
 func (s *State) candidacies(p *peer) (cohorts []*cohort) {
-	seen := make(map[*cohort]bool)
+	seen, n := make(map[*cohort]bool), candidatesPerSeat*s.genesis.CohortSize
 	for at := range p.points() {
-		for c := s.cohortAt(at); !seen[c] && slices.Contains(s.candidates(c.prefix()), p); c = s.cohortAt(c.prefix().Bits - 1) {
+		for c := s.cohortAt(at); !seen[c] && s.pool.isNear(p, c.prefix().Bits, n); c = s.cohortAt(c.prefix().Bits - 1) {
 			seen[c], cohorts = true, append(cohorts, c)
 		}
 	}
@@ -90,7 +79,7 @@ func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
 		}
 		// Keeping operators apart is not worth over twice a peer's share.
 		flaws := clashes(seats, i, p)
-		if p.load > 2*s.fairLoad(p) {
+		if p.load > 2*s.fairLoad(p) || s.brimming(p) {
 			flaws = proof.MaxSigners
 		}
 		if p.Full {
@@ -113,4 +102,13 @@ func (s *State) seatFor(prefix proof.Prefix, p *peer) seat {
 	chance := proof.Digest("lanternpost/tenure", &prefix, &p.lot)
 	length := 8*sixteenth + binary.BigEndian.Uint64(chance[:])%(7*sixteenth)
 	return seat{peer: p, since: s.clock.now, until: s.clock.now + proof.Time(length)}
+}
+
+// largeCapacity is the most that a peer copies afresh in each tenure. At the public timing that takes 0.1 Mbit/s.
+const largeCapacity = 2 * defaultCapacity
+
+// staysOn reports whether a member whose tenure has ended has too much to copy for that alone. Tenure is there so that seats
+// which luck has won do not add up over the years. So it does end once twice as many peers stand before the member as may be seated.
+func (s *State) staysOn(prefix proof.Prefix, p *peer) bool {
+	return s.Level() >= record.Level5 && p.capacity() > largeCapacity && s.pool.isNear(p, prefix.Bits, 2*candidatesPerSeat*s.genesis.CohortSize)
 }

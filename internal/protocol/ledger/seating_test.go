@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -110,6 +111,7 @@ func TestFullPeersGiveWayFirstWhereTheyStopWritesAndMakeNoNewCandidates(t *testi
 }
 
 func TestPeersWhoComeAndGoDoNotSplitTheIDsForGood(t *testing.T) {
+	slow.EvenIfShort(t)
 	const visitors, day = 2000, 24 * time.Hour
 	for name, c := range map[string]struct {
 		uses     int // of each invitation

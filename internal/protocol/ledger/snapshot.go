@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,7 +29,14 @@ var ErrSnapshot = errors.New("bad ledger snapshot")
 
 // Snapshot returns the state between two blocks. Ledgers that were fed the same
 // blocks return the same bytes.
-func (s *State) Snapshot() []byte {
+func (s *State) Snapshot() []byte { return slices.Concat(s.Freeze()()...) }
+
+// cohortsPerPiece makes pieces of about two megabytes, so that no large buffer is grown and copied.
+const cohortsPerPiece = 1024
+
+// Freeze is Snapshot in two steps, so that blocks need wait only for the first. The function that it returns gives the
+// snapshot in pieces, and may run during later blocks. It is left the cohorts, which are nine tenths of the bytes.
+func (s *State) Freeze() func() [][]byte {
 	im := image{
 		State: s, version: formatOfLevels, network: s.genesis.Network,
 		successions: s.Successions(), kept: s.history.inUse(), directory: *s.editor.Table(),
@@ -38,8 +46,32 @@ func (s *State) Snapshot() []byte {
 	}
 	im.banned = slices.SortedFunc(maps.Keys(s.memory.banned), proof.Key.Compare)
 	im.seated = slices.Collect(s.within(proof.Prefix{}))
-	return codec.Encode(&im)
+	const bytesPerPeer, bytesPerCohort = 384, 192 // about; to grow these buffers would take longer than to fill them
+	head := codec.Append(make([]byte, 0, bytesPerPeer*len(s.roll)), section(im.codeHead))
+	tail := codec.Append(make([]byte, 0, bytesPerCohort*len(s.cohorts)), section(im.codeTail))
+	frozen := make([]cohort, len(im.seated))
+	for i, c := range im.seated { // charters and lines are never changed in place
+		frozen[i] = *c
+		frozen[i].seats = slices.Clone(c.seats)
+	}
+	return func() [][]byte {
+		pieces := [][]byte{binary.AppendUvarint(head, uint64(len(frozen)))}
+		var piece []byte
+		for some := range slices.Chunk(frozen, cohortsPerPiece) {
+			piece = piece[:0]
+			for i := range some {
+				piece = codec.Append(piece, &some[i])
+			}
+			pieces = append(pieces, slices.Clone(piece))
+		}
+		return append(pieces, tail)
+	}
 }
+
+// A section is a part of a snapshot.
+type section func(*codec.Coder)
+
+func (s section) Code(c *codec.Coder) { s(c) }
 
 // Restore returns the ledger that a snapshot was taken of. It checks that the
 // parts fit together, not that they are true: [State.Hash] is one of them.
@@ -76,6 +108,12 @@ type image struct {
 }
 
 func (im *image) Code(c *codec.Coder) {
+	im.codeHead(c)
+	codePointers(c, &im.seated, unlimited)
+	im.codeTail(c)
+}
+
+func (im *image) codeHead(c *codec.Coder) {
 	codec.Uint(c, &im.version)
 	im.network.Code(c)
 	if im.version != formatOfLevel4 {
@@ -115,7 +153,9 @@ func (im *image) Code(c *codec.Coder) {
 	codec.Uint(c, &im.depth)
 	c.Require(im.depth <= proof.MaxPrefixBits, "prefixes too long")
 	codec.Uint(c, &im.resizeAt)
-	codePointers(c, &im.seated, unlimited)
+}
+
+func (im *image) codeTail(c *codec.Coder) {
 	im.directory.Code(c)
 	im.editionPath.Code(c)
 	codePointers(c, &im.registry.byVersion, unlimited)
@@ -138,6 +178,10 @@ func (im *image) Code(c *codec.Coder) {
 // codeLevel5 codes the state that level 5 has added, which is zero when a network is raised to it.
 // What it adds to peers or cohorts is coded here too, by a loop over im.roll or im.seated.
 func (im *image) codeLevel5(c *codec.Coder) {
+	for _, cl := range im.registry.byVersion {
+		cl.Guard.Code(c)
+	}
+	im.codeShares(c)
 	im.codeHorizons(c)
 	im.spills.Code(c)
 }
@@ -170,10 +214,8 @@ func (im *image) indexPeers() error {
 		im.peers[p.ID] = p
 		im.byID.add(p)
 		im.count(p, +1)
-		if p.seatable() {
-			im.pool.add(p)
-		}
 	}
+	im.pool.rebuild(im.roll, im.pointsFor)
 	return nil
 }
 

@@ -144,6 +144,9 @@ func (s *State) dependable(st *seat) bool {
 
 func (s *State) fillSeat(c *cohort, st *seat, came proof.Time) {
 	st.bare, st.load = false, st.load+breadth(c.prefix().Len)
+	if s.Level() >= record.Level5 {
+		s.bookTurn(st.peer) // this seat may be more than it has room for
+	}
 	if st.rank(st.ID) >= 0 {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -91,6 +92,7 @@ func TestFullMembersAreRelievedWhileCohortsAreToMerge(t *testing.T) {
 
 // Half of the peers die, and one of the others keeps saying that it is stopping, and that it is back.
 func TestOnePeerCannotKeepTheDeadSeatedForEver(t *testing.T) {
+	slow.EvenIfShort(t)
 	for _, flapping := range []bool{false, true} {
 		n := newNetwork(t, 20, public)
 		liar := n.nodes[0]

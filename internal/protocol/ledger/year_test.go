@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -29,6 +30,7 @@ func (n *network) stampedProof() *proof.Proof {
 }
 
 func TestFirstDaysProofVerifiesAfterAYearAtNoGreaterCost(t *testing.T) {
+	slow.EvenIfShort(t)
 	const peers = 13 // in one cohort, so that no path grows because charters shared an epoch
 	n := newNetwork(t, peers, public, func(g *proof.Genesis) { g.SeatsPerPeer = 1 })
 	dice, present := rand.New(rand.NewPCG(1, 1)), slices.Clone(n.nodes)

@@ -24,7 +24,6 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/directory"
 	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -50,6 +49,8 @@ type Config struct {
 	Moved func(ch *proof.Charter)
 	// Filling, if set, is called when [Agent.Bare] may have changed.
 	Filling func()
+	// Copying, if set, returns the seats in which the peer has bytes to fetch, in order.
+	Copying func() []proof.Prefix
 	// TookOver, if set, is called after each attempt at a handover that leaves the peer ready.
 	TookOver func(ch *proof.Charter, whole bool)
 }
@@ -88,11 +89,16 @@ type Agent struct {
 	stirred      atomic.Bool           // the peer has had news, or made progress, since its seats were last gone through
 	refusal      atomic.Pointer[error] // set if the ledger will not admit the peer, or has outgrown its program
 
+	worth     atomic.Pointer[wire.Worth]
+	enrolment atomic.Pointer[proof.Hash] // as the ledger last had it
+
 	level         atomic.Int64 // see Level
+	date          atomic.Int64 // see LedgerDate
 	warnedOfLevel bool         // that a raise is coming which this program does not support
 
 	mu     sync.Mutex
 	seats  map[seatID]*seat
+	turn   time.Duration    // on the Uptime, before which a founder fetches no seat
 	steady []wire.SeatLease // as the stewards last gave them, if that left nothing to do
 	busy   map[string]bool  // background tasks in progress, by name
 }
@@ -127,6 +133,12 @@ func (a *Agent) Leave() {
 	a.Nudge()
 }
 
+// Leaving reports whether Leave has been called.
+func (a *Agent) Leaving() bool { return a.leaving.Load() }
+
+// Admitted reports whether the stewards have said that the ledger knows the peer.
+func (a *Agent) Admitted() bool { return a.enrolment.Load() != nil }
+
 // Left reports whether, after Leave, the ledger has taken note and has no seat left for the peer.
 func (a *Agent) Left() bool { return a.left.Load() }
 
@@ -147,6 +159,7 @@ const minBeatGap = 20 * time.Millisecond
 // or with [record.ErrTooOld].
 func (a *Agent) Run(task rpc.Task) error {
 	task.Go(a.reportReadiness)
+	task.Go(a.reportCopying)
 	task.Go(a.followDirectory)
 	task.Go(a.keepSaved)
 
@@ -276,6 +289,7 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 	if len(b.leases) > b.council.Faults() && !a.heedLevel(b) {
 		return false
 	}
+	a.heedDate(b)
 	for i, lease := range b.leases {
 		from := b.from[i]
 		if a.spent.edition(from.ID) != lease.Spent {
@@ -287,6 +301,7 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 	}
 	if len(b.leases) > b.council.Faults() {
 		a.epoch.Store(uint64(attested(b, func(l *wire.Lease) proof.Term { return l.Epoch })))
+		a.heedWorth(b)
 	}
 	a.heedEdition(b)
 	if !a.recheckStore(b) {
@@ -338,6 +353,9 @@ func (a *Agent) enrol(task rpc.Task, b *beat) bool {
 		return false
 	}
 	known := lease.Peer
+	if known != nil {
+		a.enrolment.Store(&known.Enrolment)
+	}
 	enrol := &record.Enrol{
 		VotingKey: a.Member.VotingKey.Key(), Store: a.Member.Store.ID(), Addrs: a.Addrs(),
 		Full: a.Member.Store.Full(),
@@ -397,55 +415,4 @@ func (a *Agent) background(task rpc.Task, name string, f func(rpc.Link)) {
 		defer a.mu.Unlock()
 		delete(a.busy, name)
 	})
-}
-
-// Accuse asks every steward to audit a peer that fails to serve a revision. It does not block.
-func (a *Agent) Accuse(peer proof.Key, p *proof.Proof) {
-	a.tell(&wire.Accuse{Peer: peer, Proof: *p})
-}
-
-// ReportFork gives every steward the evidence that evicts double-signers. It does not block.
-func (a *Agent) ReportFork(x, y *proof.Proof) {
-	a.tell(&wire.Submit{Tx: *a.sign(&record.Fork{A: *x, B: *y})})
-}
-
-// FileFork hands the ledger that evidence, and reports whether it has no more use for it.
-func (a *Agent) FileFork(link rpc.Link, x, y *proof.Proof) (known bool, err error) {
-	err = council.Submit(link, a.verifier, a.sign(&record.Fork{A: *x, B: *y}), false)
-	if errors.Is(err, wire.ErrMissing) {
-		return true, nil
-	}
-	return false, err
-}
-
-// FileFindings hands findings to the ledger, and reports whether it had them all already.
-func (a *Agent) FileFindings(link rpc.Link, list []findings.Finding) (known bool, err error) {
-	body := record.NewFindings(list)
-	body.Epoch = proof.Term(a.epoch.Load())
-	err = council.Submit(link, a.verifier, a.sign(body), false)
-	if errors.Is(err, wire.ErrMissing) { // the stewards' word for a transaction that changes nothing
-		return true, nil
-	}
-	return false, err
-}
-
-// EndLosses tells the ledger that this member lacks nothing in a cohort, but for the losses in a list from FiledLosses.
-func (a *Agent) EndLosses(link rpc.Link, prefix proof.Prefix, named []record.Filed) error {
-	body := &record.LossesEnded{Prefix: prefix, Named: record.NamedLosses(named, prefix), Epoch: proof.Term(a.epoch.Load())}
-	return council.Submit(link, a.verifier, a.sign(body), false)
-}
-
-// FiledLosses returns the confirmed losses that are not resolved, as some steward lists them.
-func (a *Agent) FiledLosses(link rpc.Link) ([]record.Filed, error) {
-	page, err := council.Any[*wire.Filed](link, a.verifier, &wire.ListFiled{OpenLosses: true}, nil)
-	if err != nil {
-		return nil, err
-	}
-	return page.Findings, nil
-}
-
-func (a *Agent) tell(request wire.Message) {
-	for _, s := range a.verifier.Council() {
-		a.Caller.Go(s.Contact, request, council.Timeout, func(wire.Message, error) {})
-	}
 }

@@ -1,151 +1,19 @@
 package membership
 
 import (
-	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"strconv"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/cohort"
-	"lanternpost.org/lanternpost/internal/protocol/directory"
-	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
-	"lanternpost.org/lanternpost/proof/prooftest"
 )
-
-// A stage is an agent that is running, and four scripted stewards. It needs synctest's clock.
-type stage struct {
-	*Agent
-	net   *prooftest.Network
-	route wire.Route
-
-	mu       sync.Mutex
-	leases   [4]*wire.Lease // what each steward says; nil is silence
-	marks    []uint64       // in the heartbeats
-	enrolled []proof.StoreID
-	saved    []wire.Route // as a restart would find them
-
-	savedDirectory *directory.Saved
-	saves          int
-	writeFile      func() error                               // if set, it is the disk that routes are saved on
-	directory      func(*wire.FetchDirectory) *wire.Directory // if set, the stewards' answer
-
-	// list, if set, answers a request for a page of the registry, after some time. Nil is silence.
-	list func(steward proof.Key, after uint64) (wire.Message, time.Duration)
-}
-
-// replyTime is how long a steward takes.
-const replyTime = 100 * time.Millisecond
-
-func newStage(t *testing.T) *stage { return newStageOn(t, storetest.NewDisk(proof.StoreID{1}).Open()) }
-
-func newStageOn(t *testing.T, disk *store.Store) *stage {
-	s := &stage{net: prooftest.New(5, 7)}
-	seated, began := s.net.Seat(proof.Prefix{}), time.Now()
-	ch := seated.Charter.Charter
-	ch.Members[0].Store, ch.Term, ch.Since = disk.ID(), s.net.NextTerm(), s.net.NextTerm()
-	s.route.Charter = proof.SignedCharter{Charter: ch, Anchor: s.net.Epoch(ch.Hash())[0]}
-	s.Agent = New(Config{
-		Identity: seated.Identities[0], Caller: s, Log: slog.New(slog.DiscardHandler),
-		SaveRoutes: s.saveRoutes, Directory: directory.NewReplica(s.net.Verifier()),
-		Addrs: func() []string { return nil }, Moved: func(*proof.Charter) {},
-		Member: cohort.NewMember(cohort.Config{
-			ID: ch.Members[0].ID, VotingKey: seated.VotingKeys[0], Store: disk, Verifier: s.net.Verifier(),
-			Uptime: func() time.Duration { return time.Since(began) },
-			Pull:   func(rpc.Link, proof.Prefix) cohort.Pull { return noPull{} },
-		}),
-	})
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	running.Go(func() { rpc.Run(ctx, s, func(task rpc.Task) { s.Run(task) }) })
-	t.Cleanup(func() {
-		stop()
-		running.Wait()
-	})
-	return s
-}
-
-func (s *stage) saveRoutes(routes []wire.Route, saved *directory.Saved) error {
-	s.mu.Lock()
-	write := s.writeFile
-	s.mu.Unlock()
-	if write != nil {
-		if err := write(); err != nil {
-			return err
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.saved, s.savedDirectory, s.saves = routes, saved, s.saves+1
-	return nil
-}
-
-// noPull is enough for a first term, which takes over from nobody.
-type noPull struct{ cohort.Pull }
-
-func (noPull) Relax(bool)            {}
-func (noPull) Resume() time.Duration { return 0 }
-
-func (s *stage) Go(to proof.Contact, request wire.Message, _ time.Duration, done func(wire.Message, error)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var lease *wire.Lease // neighbours are silent
-	if seat := s.net.Genesis.Stewards.Seat(to.ID); seat >= 0 {
-		lease = s.leases[seat]
-	}
-	var reply wire.Message
-	took := replyTime
-	switch r := request.(type) {
-	case *wire.ListCollections:
-		if s.list != nil {
-			reply, took = s.list(to.ID, r.After)
-		}
-	case *wire.Heartbeat:
-		reply, s.marks = lease, append(s.marks, r.Mark)
-	case *wire.FetchSeat:
-		reply = &wire.Seat{Route: s.route}
-	case *wire.FetchDirectory:
-		if s.directory != nil {
-			reply = s.directory(r)
-		}
-	case *wire.Submit:
-		if enrol, ok := r.Tx.Body.(*record.Enrol); ok {
-			s.enrolled = append(s.enrolled, enrol.Store)
-		}
-	}
-	time.AfterFunc(took, func() {
-		if lease == nil || reply == nil {
-			done(nil, rpc.ErrUnreachable)
-		} else {
-			done(reply, nil)
-		}
-	})
-}
-
-// say has the stewards give these replies for a while. Any that are left out are silent.
-func (s *stage) say(d time.Duration, leases ...*wire.Lease) {
-	s.mu.Lock()
-	s.leases = [4]*wire.Lease{}
-	copy(s.leases[:], leases)
-	s.mu.Unlock()
-	time.Sleep(d)
-	synctest.Wait()
-}
-
-func (s *stage) isOpen() bool {
-	standing, _ := s.Member.Standing(proof.BlockID{})
-	return standing.Open
-}
 
 func TestATermIsOpenOnlyOnTheLeasesOfAQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -286,25 +154,6 @@ func TestARunningPeerFindsOutThatItHasSinceHadAnotherStore(t *testing.T) {
 		}
 		if s.say(time.Minute, later, later, later, later); s.Member.Store.ID() == s.opened.Store {
 			t.Error("it goes on under the id that it had given up")
-		}
-	})
-}
-
-func TestOneStewardCannotHideARevocationOrSpendAQuota(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, owner := newStage(t), proof.Key{1}
-		s.registry.add(record.Collection{Owner: owner, Version: 2})
-		s.registry.add(record.Collection{Owner: owner, Version: 1})
-		if got := s.registry.get(owner).Version; got != 2 {
-			t.Errorf("a steward that is behind took the registry back to version %d", got)
-		}
-		for i, steward := range s.genesis.Stewards[:2] {
-			s.followSpent(rpctest.NewLink(time.Now(), time.Minute, func(proof.Contact, wire.Message) (wire.Message, time.Duration) {
-				return &wire.Spent{Collections: []proof.Key{{9}, owner, owner}}, 0
-			}), steward.Contact)
-			if s.Spent(owner) != (i == 1) {
-				t.Errorf("on the word of %d stewards, spent is %v", i+1, s.Spent(owner))
-			}
 		}
 	})
 }
@@ -460,129 +309,6 @@ func TestLeasesAreRenewedWhileTheDiskIsStalled(t *testing.T) {
 	<-stalled
 	before := beats()
 	await("heartbeats wait for the disk", func() bool { return beats() > before+3 })
-}
-
-// Three stewards have a registry that the peer cannot fetch, and the fourth says that there is none.
-func TestNoHandoverBeginsBeforeAnHonestStewardsRegistryIsKnown(t *testing.T) {
-	for name, followedBefore := range map[string]bool{"after a restart": false, "after a revocation": true} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newStage(t)
-			seats := []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}
-			honest, lying := &wire.Lease{Seats: seats, Registry: 2}, &wire.Lease{Seats: seats}
-			follow := func(version uint64) {
-				for _, steward := range s.genesis.Stewards[:3] {
-					s.registry.advance(steward.ID, version)
-				}
-			}
-			if followedBefore {
-				follow(1)
-			}
-			if s.say(time.Minute, honest, honest, honest, lying); s.Member.Store.ReadySince(proof.Prefix{}, s.route.Charter.Term) {
-				t.Errorf("%s: the peer took over with an outdated list of writers", name)
-			}
-			follow(2)
-			if s.say(time.Minute, honest, honest, honest, lying); !s.isOpen() {
-				t.Errorf("%s: the term did not open once the list was known", name)
-			}
-		})
-	}
-}
-
-// Any version that an honest steward gives with a seat has all that came before the charter.
-func TestAHandoverDoesNotWaitForARegistryThatStewardsNoLongerClaim(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStage(t)
-		seats := []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}
-		before, after := &wire.Lease{Seats: seats, Registry: 1}, &wire.Lease{Seats: seats}
-		s.say(time.Minute, before, before, before)
-		if s.say(time.Minute, after, after, after); !s.isOpen() {
-			t.Error("the term did not open")
-		}
-	})
-}
-
-// Heartbeats get through, but the registry that they tell of does not. It may have a revocation in it.
-func TestAPeerThatCannotFetchTheRegistryStopsVoting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStage(t)
-		lease, period := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}}, s.genesis.Timing.Lease.Std()
-		beats := func(fetched bool) {
-			for range 12 {
-				if fetched { // by when there is a newer one
-					for _, steward := range s.genesis.Stewards {
-						s.registry.advance(steward.ID, lease.Registry)
-					}
-				}
-				lease = &wire.Lease{Seats: lease.Seats, Registry: lease.Registry + 1}
-				s.say(period/4, lease, lease, lease, lease)
-			}
-		}
-		s.say(period/4, lease, lease, lease, lease)
-		for _, fetched := range []bool{true, false, true} {
-			if beats(fetched); s.isOpen() != fetched {
-				t.Errorf("the registry can be fetched: %v, and the term is open: %v", fetched, s.isOpen())
-			}
-		}
-	})
-}
-
-// register returns a registry's entry of some version, which an epoch has recorded.
-func (s *stage) register(owner byte, version uint64) record.SignedCollection {
-	c := record.Collection{Owner: proof.Key{owner}, Version: version}
-	return record.SignedCollection{Collection: c, Anchor: s.net.Epoch(c.Hash())[0]}
-}
-
-// The registry has sixty pages, and each steward loses every tenth request. It changes all the time.
-func TestAPeerKeepsUpWithALargeRegistryOverASlowAndLossyLine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStage(t)
-		period, asked := s.genesis.Timing.Lease.Std(), make(map[proof.Key]int)
-		var entries []record.SignedCollection
-		for version := range uint64(260) {
-			entries = append(entries, s.register(byte(version), version+1))
-		}
-		newest, perPage := uint64(60), period/10
-		s.mu.Lock()
-		s.list = func(steward proof.Key, after uint64) (wire.Message, time.Duration) {
-			if asked[steward]++; asked[steward]%10 == 0 {
-				return nil, perPage
-			} else if after < 60 {
-				return &wire.Collections{Collections: entries[after : after+1], More: after+1 < newest}, perPage
-			}
-			return &wire.Collections{Collections: entries[after:newest]}, perPage
-		}
-		s.mu.Unlock()
-		for beat := range 200 {
-			s.mu.Lock()
-			newest++
-			s.mu.Unlock()
-			lease := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}, Registry: newest}
-			s.say(period/4, lease, lease, lease, lease)
-			if beat < 20 && s.isOpen() || beat > 60 && !s.isOpen() {
-				t.Fatalf("after %d quarters of a lease, the term is open: %v", beat+1, s.isOpen())
-			}
-		}
-	})
-}
-
-// An entry that changes moves to the end of the registry. So a walk that has passed a version, but has not ended, may lack a revocation from before it.
-func TestAWalkOfTheRegistryCountsOnlyOnceItHasEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStage(t)
-		page := &wire.Collections{Collections: []record.SignedCollection{s.register(1, 5)}, More: true}
-		s.mu.Lock()
-		s.list = func(_ proof.Key, after uint64) (wire.Message, time.Duration) {
-			if after > 0 {
-				return nil, replyTime
-			}
-			return page, replyTime
-		}
-		s.mu.Unlock()
-		lease := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term, Leased: true}}, Registry: 5}
-		if s.say(2*s.genesis.Timing.Lease.Std(), lease, lease, lease, lease); s.isOpen() {
-			t.Error("the term is open")
-		}
-	})
 }
 
 // One steward lists seats without end, and sooner than the others.

@@ -63,6 +63,18 @@ func (a *Agent) Known() []proof.Contact {
 	return append(a.neighbours(), a.Directory.Peers(maxAcquaintances, proof.BlockID(a.Identity.Key()).Prefix(64).Bits)...)
 }
 
+// Landmarks returns the nodes that the peer may ping for minutes on end. A new peer knows only the
+// stewards, so those are left out of a network that has thousands of new peers at once, at its founding.
+func (a *Agent) Landmarks() []proof.Contact {
+	landmarks := a.Known()
+	if a.genesis.FoundingPeers <= maxAcquaintances {
+		for _, steward := range a.verifier.Council() {
+			landmarks = append(landmarks, steward.Contact)
+		}
+	}
+	return landmarks
+}
+
 // neighbours names each peer once for each cohort that this one shares with it.
 func (a *Agent) neighbours() (peers []proof.Contact) {
 	for _, r := range a.Member.Routes() {

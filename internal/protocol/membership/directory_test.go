@@ -53,3 +53,15 @@ func TestAPeerWhoseNeighboursHaveAllGoneAsksTheSeeds(t *testing.T) {
 		t.Errorf("the seed was asked at attempt %d", at)
 	}
 }
+
+func TestThousandsOfFoundersDoNotPingTheStewards(t *testing.T) {
+	for founders, want := range map[int]bool{7: true, 40_000: false} {
+		net := prooftest.New(5, 7)
+		a := seatedAt(t, net, 0)
+		a.genesis.FoundingPeers = founders
+		isSteward := func(c proof.Contact) bool { return net.Genesis.Stewards.Seat(c.ID) >= 0 }
+		if landmarks := a.Landmarks(); len(landmarks) < 6 || slices.ContainsFunc(landmarks, isSteward) != want {
+			t.Errorf("with %d founders, a peer may ping %v", founders, landmarks)
+		}
+	}
+}

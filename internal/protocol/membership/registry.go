@@ -81,8 +81,6 @@ func (r *registry) reached(versions map[proof.Key]uint64) (n int) {
 	return n
 }
 
-func (r *registry) add(c record.Collection) { r.addAt(c, 0) }
-
 // addAt takes an entry that an epoch has recorded.
 func (r *registry) addAt(c record.Collection, epoch proof.Term) {
 	r.mu.Lock()
@@ -156,6 +154,8 @@ func (a *Agent) Collection(bid *proof.Bid) (*record.Collection, error) {
 	switch c := a.registry.get(bid.Collection); {
 	case c == nil:
 		return nil, wire.ErrUnregistered
+	case c.Recovers(bid.Writer(), a.LedgerDate()):
+		return c, nil
 	case !c.Allows(bid.Writer()):
 		return nil, fmt.Errorf("%w: %s is not a writer of this collection", wire.ErrForbidden, bid.Writer().Short())
 	default:
@@ -168,4 +168,21 @@ func (a *Agent) WritersSince(collection proof.Key) proof.Term {
 	a.registry.mu.RLock()
 	defer a.registry.mu.RUnlock()
 	return a.registry.recorded[collection]
+}
+
+// Guard returns that of a collection, or the zero value if it has no entry.
+func (a *Agent) Guard(collection proof.Key) record.Guard {
+	if c := a.registry.get(collection); c != nil {
+		return c.Guard
+	}
+	return record.Guard{}
+}
+
+// LedgerDate returns a date that an honest steward's ledger has reached. Retention is counted by that, and never by this peer's clock.
+func (a *Agent) LedgerDate() proof.Time { return proof.Time(a.date.Load()) }
+
+func (a *Agent) heedDate(b *beat) {
+	if len(b.leases) > b.council.Faults() {
+		a.date.Store(int64(attested(b, func(l *wire.Lease) proof.Time { return l.Date })))
+	}
 }

@@ -178,7 +178,11 @@ func (a *Agent) renew(b *beat) bool {
 func (a *Agent) takeUp(heartbeats rpc.Task, id seatID) *seat {
 	s := &seat{reported: true, registries: make(map[proof.Key]uint64)}
 	a.seats[id] = s
+	wait := a.untilTurn(id.term)
 	s.cancel = heartbeats.Go(func(task rpc.Task) {
+		if wait > 0 {
+			task.Sleep(wait, nil)
+		}
 		for attempt := 0; task.Err() == nil; attempt++ {
 			link := task.Link()
 			next := link.Now().Add(min(50*time.Millisecond<<min(attempt, 16), a.genesis.Timing.Lease.Std()))

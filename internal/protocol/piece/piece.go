@@ -1,5 +1,5 @@
 // Package piece cuts a revision into pieces that each prove themselves, and
-// tells package fetch how to gather them from untrusted sources.
+// tells package gather how to get them from untrusted sources.
 //
 // A block's content root is a BLAKE3 hash, and so the root of a Merkle tree. A
 // piece is one of its subtrees, and travels with the hashes of all the others.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/gather"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -64,8 +64,8 @@ const (
 // A kind of source is either a cache or a holder.
 type kind func(*piece.Set, proof.Contact)
 
-func cache(s *piece.Set, c proof.Contact)  { s.Add(fetch.Source{Contact: c, Trip: 2 * trip}) }
-func holder(s *piece.Set, c proof.Contact) { s.Add(fetch.Source{Contact: c, Trip: trip}) }
+func cache(s *piece.Set, c proof.Contact)  { s.Add(gather.Source{Contact: c, Trip: 2 * trip}) }
+func holder(s *piece.Set, c proof.Contact) { s.Add(gather.Source{Contact: c, Trip: trip}) }
 
 // newPeers returns the table of a reader who has had one head.
 func newPeers() *flow.Peers {
@@ -74,8 +74,8 @@ func newPeers() *flow.Peers {
 	return peers
 }
 
-// gather returns whether it got the bytes, how long that took, and how often each behaviour was asked.
-func gather(peers *flow.Peers, add kind, behaviours ...byte) (ok bool, took time.Duration, asks map[byte]int) {
+// collect returns whether it got the bytes, how long that took, and how often each behaviour was asked.
+func collect(peers *flow.Peers, add kind, behaviours ...byte) (ok bool, took time.Duration, asks map[byte]int) {
 	p, content := propose(512 << 10)
 	pieces, asks := piece.Cut(p, content), make(map[byte]int)
 	link := rpctest.NewLink(time.Unix(1, 0), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
@@ -93,7 +93,7 @@ func gather(peers *flow.Peers, add kind, behaviours ...byte) (ok bool, took time
 	set := piece.NewSet(link, peers, p.Ref(), p.Size)
 	for i, behaviour := range behaviours {
 		if contact := (proof.Contact{ID: proof.Key{behaviour, byte(i)}}); behaviour == reserve {
-			set.Add(fetch.Source{Contact: contact, Role: fetch.Reserve, Trip: trip})
+			set.Add(gather.Source{Contact: contact, Role: gather.Reserve, Trip: trip})
 		} else {
 			add(set, contact)
 		}
@@ -105,7 +105,7 @@ func TestABadSourceCostsOnlyAHedge(t *testing.T) {
 	const pacing = trip / 5
 	for _, add := range []kind{cache, holder} {
 		for behaviour, want := range map[byte]time.Duration{honest: trip, corrupt: 2 * trip, busy: 2 * trip, dead: 4*trip - pacing} {
-			ok, took, asks := gather(newPeers(), add, reserve, behaviour, honest, honest, honest)
+			ok, took, asks := collect(newPeers(), add, reserve, behaviour, honest, honest, honest)
 			if !ok || took > want+pacing || asks[reserve] > 0 {
 				t.Errorf("behaviour %d: got the bytes %v, after %v and asks %v; want them within %v, and none of the reserve", behaviour, ok, took, asks, want+pacing)
 			}
@@ -114,18 +114,25 @@ func TestABadSourceCostsOnlyAHedge(t *testing.T) {
 }
 
 func TestTheReserveServesWhenNobodyElseDoes(t *testing.T) {
-	if ok, _, _ := gather(newPeers(), cache, dead, corrupt, busy, reserve); !ok {
+	if ok, _, _ := collect(newPeers(), cache, dead, corrupt, busy, reserve); !ok {
 		t.Error("the fetch failed")
 	}
 }
 
 func TestAFetchWithNoGoodSourceEnds(t *testing.T) {
-	if ok, took, asks := gather(newPeers(), cache, dead, corrupt, busy); ok || took > 5*time.Second {
+	if ok, took, asks := collect(newPeers(), cache, dead, corrupt, busy); ok || took > 5*time.Second {
 		t.Errorf("done %v after %v and asks %v", ok, took, asks)
 	}
 }
 
 func TestFetchesOnOneSlowLineAskForLittleTwice(t *testing.T) {
+	shareALine(t, holder)
+	shareALine(t, func(s *piece.Set, c proof.Contact) { // the sources' own lines are quick and idle, and they say so
+		s.Add(gather.Source{Contact: c, Trip: trip, Uplink: wire.Uplink{BytesPerSecond: 6e6}})
+	})
+}
+
+func shareALine(t *testing.T, holder kind) {
 	for _, c := range []struct{ fetches, mbit int }{{12, 20}, {1, 1}, {1, 5}, {4, 1}} {
 		p, content := propose(proof.MaxBlockBytes)
 		pieces, asks := piece.Cut(p, content), 0
@@ -167,8 +174,8 @@ func TestASourceThatDeniesHavingThePiecesCostsOneRoundTrip(t *testing.T) {
 		return piece.Cut(p, content)[0], trip
 	})
 	set := piece.NewSet(link, newPeers(), p.Ref(), p.Size)
-	set.Add(fetch.Source{Contact: proof.Contact{ID: denier}, Trip: trip})
-	set.Add(fetch.Source{Role: fetch.Doubtful, Trip: trip})
+	set.Add(gather.Source{Contact: proof.Contact{ID: denier}, Trip: trip})
+	set.Add(gather.Source{Role: gather.Doubtful, Trip: trip})
 	if !set.Run(start.Add(time.Minute)) || link.Now().Sub(start) > 2*trip {
 		t.Errorf("done %v after %v", set.Done(), link.Now().Sub(start))
 	}

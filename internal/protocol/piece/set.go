@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/gather"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -15,11 +15,9 @@ import (
 // ErrEmpty is the failure of a source that sends a piece with no bytes. One that sends wrong bytes fails with proof.ErrContent.
 var ErrEmpty = errors.New("it sends no bytes")
 
-// A Set is the pieces of one revision, and the fetch that gathers them.
+// A Set is the pieces of one revision, as they are gathered.
 type Set struct {
-	*fetch.Fetch
-	// Redirected, if set, is told when a source names a cache in place of a piece.
-	Redirected func(by proof.Key, to wire.Cache)
+	*gather.Parts
 
 	ref    proof.Ref
 	size   uint32
@@ -29,25 +27,21 @@ type Set struct {
 // NewSet returns an empty set with no sources. Size is at most proof.MaxBlockBytes.
 func NewSet(link rpc.Link, peers *flow.Peers, ref proof.Ref, size uint32) *Set {
 	s := &Set{ref: ref, size: size, pieces: make([]*wire.Piece, Count(size))}
-	s.Fetch = fetch.New(link, peers, s, slices.Collect(wire.FirstPieces(len(s.pieces)).All())...)
+	s.Parts = gather.New(link, peers, s, slices.Collect(wire.FirstPieces(len(s.pieces)).All())...)
 	return s
 }
 
-// Request implements [fetch.Job].
+// Request implements [gather.Job].
 func (s *Set) Request(index int) (wire.Message, int) {
 	return &wire.FetchPiece{Ref: s.ref, Index: index}, min(int(s.size)-index*wire.PieceBytes, wire.PieceBytes)
 }
 
-// Accept implements [fetch.Job].
+// Accept implements [gather.Job].
 func (s *Set) Accept(index int, a rpc.Answer) error {
-	if cache, ok := a.Reply.(*wire.Cache); ok && s.Redirected != nil {
-		s.Redirected(a.From.ID, *cache)
-		return wire.ErrBusy
-	}
 	p, err := rpc.As[*wire.Piece](a)
 	switch {
 	case rpc.Is[*wire.Guess](a.Request) && (err != nil || p.Proposal.Ref() != s.ref):
-		return fetch.ErrWrongGuess
+		return gather.ErrWrongGuess
 	case err != nil:
 		return err
 	case len(p.Bytes) == 0:

@@ -73,7 +73,7 @@ func (c *call) backOff(class wire.Class, attempt int, took time.Duration, salt b
 // heedWarning signals an overload as soon as more members than can be lying have asked for fewer reads.
 // One that names caches is not counted, since those are about to take the load.
 func (r *read) heedWarning(a rpc.Answer) {
-	if head, ok := a.Reply.(*wire.Head); !ok || !head.Overloaded || head.Hot() {
+	if head, ok := a.Reply.(*wire.Head); !ok || !head.Overloaded || namesCaches(head) {
 		return
 	}
 	s := r.source(a.From.ID)

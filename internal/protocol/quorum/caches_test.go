@@ -41,7 +41,7 @@ func TestALiarCannotStopReadsByNamingItsFellowsAsCaches(t *testing.T) {
 				return missing, farTrip / 2
 			}
 			for _, fellow := range fellows {
-				head.Caches = append(head.Caches, wire.Cache{Contact: fellow})
+				head.Crowded, head.Advice.Holders = true, append(head.Advice.Holders, wire.Holder{Contact: fellow, Pieces: 1})
 			}
 			return head, farTrip / 2
 		}
@@ -58,7 +58,7 @@ func TestALiarCannotStopReadsByNamingItsFellowsAsCaches(t *testing.T) {
 }
 
 // A block is hot and its cache is dead, so readers must turn to the members, six of whom will serve them.
-// The seventh names itself as a cache, and answers each request for a piece by naming itself at another address.
+// The seventh names itself as a cache, each time at another address, and refuses every piece.
 func TestOneLiarCannotSendAReaderFromCacheToCacheForEver(t *testing.T) {
 	for _, lies := range []bool{false, true} {
 		t.Run(fmt.Sprint("lies ", lies), func(t *testing.T) {
@@ -66,19 +66,19 @@ func TestOneLiarCannotSendAReaderFromCacheToCacheForEver(t *testing.T) {
 			c.save(t, "atlas", bytes.Repeat([]byte("maps"), 10_000))
 			for seat := range c.members {
 				c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
-					reply, cache := honest(), wire.Cache{Contact: proof.Contact{ID: proof.Key{'d'}, Addrs: liveNowhere}}
+					reply, cache := honest(), wire.Holder{Contact: proof.Contact{ID: proof.Key{'d'}, Addrs: liveNowhere}, Pieces: 1}
 					if lies && seat == 6 {
 						redirects++
 						cache.Contact = proof.Contact{ID: c.id(seat), Addrs: []string{fmt.Sprint("port ", redirects)}}
 					}
 					switch r := reply.(type) {
 					case *wire.Head:
-						if r.Caches = []wire.Cache{cache}; r.Copy != nil {
+						if r.Crowded, r.Advice.Holders = true, []wire.Holder{cache}; r.Copy != nil {
 							r.Copy.Bytes = nil
 						}
 					case *wire.Piece:
 						if lies && seat == 6 {
-							reply = &cache
+							reply = wire.Fail(wire.ErrBusy)
 						}
 					}
 					respond(reply)
@@ -98,7 +98,7 @@ func readFromSlowCaches(t *testing.T, size int, delay func(p *wire.Piece, index 
 	t.Helper()
 	f := newFarCohort(size)
 	for i := range 4 * piece.Count(uint32(size)) {
-		f.caches = append(f.caches, wire.Cache{Contact: proof.Contact{ID: proof.Key{'c', byte(i)}}, Index: i / 4})
+		f.caches = append(f.caches, wire.Holder{Contact: proof.Contact{ID: proof.Key{'c', byte(i)}}, Pieces: 1 << (i / 4)})
 	}
 	client, start := quorum.NewClient(f.net.Verifier(), 8, nil), f.net.Now.Std()
 	if _, err := client.Learn(routeTo(f.cohort)); err != nil {
@@ -162,7 +162,7 @@ func TestALiarThatTricklesDoesNotKeepAReaderFromMembersThatWereBusy(t *testing.T
 		for _, busy := range []time.Duration{time.Second, 5 * time.Second, 30 * time.Second, 5 * time.Minute} {
 			f := newFarCohort(c.size)
 			for i := range c.caches {
-				f.caches = append(f.caches, wire.Cache{Contact: proof.Contact{ID: proof.Key{'c', byte(i)}}, Index: i})
+				f.caches = append(f.caches, wire.Holder{Contact: proof.Contact{ID: proof.Key{'c', byte(i)}}, Pieces: 1 << i})
 			}
 			liar := f.cohort.Charter.Members[2].ID
 			if c.caches > 0 {
@@ -250,7 +250,7 @@ func TestALiarThatTricklesPiecesWhichHaveComeDoesNotHoldUpTheRest(t *testing.T) 
 func readPastATrickle(t *testing.T, size, caches int, failing time.Duration, failure wire.Message, after time.Duration) (time.Duration, error) {
 	f := newFarCohort(size)
 	for i := range caches {
-		f.caches = append(f.caches, wire.Cache{Contact: proof.Contact{ID: proof.Key{'c', byte(i)}}, Index: i})
+		f.caches = append(f.caches, wire.Holder{Contact: proof.Contact{ID: proof.Key{'c', byte(i)}}, Pieces: 1 << i})
 	}
 	liar := f.cohort.Charter.Members[2].ID
 	if caches > 0 {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/gather"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -16,28 +16,17 @@ import (
 // A claim is a revision that some heads name. A read fetches its copy from those who make it: the
 // proof, with the bytes if one request may bring them all. Otherwise those come in pieces, at the same time.
 type claim struct {
-	read *read
-	ref  proof.Ref
-	size uint32
+	read    *read
+	ref     proof.Ref
+	size    uint32
+	heardAt time.Time // first
 
 	holders int  // how many say that they have the bytes
-	hot     bool // one of them will not send them whole
-	trusted bool // not all who make the claim are shunned
+	hot     bool // one of them names caches, and so may not send them whole
 
-	copy   *fetch.Fetch // nil until it is needed
-	pieces *piece.Set   // likewise
-
-	referrals map[referrer][]proof.Contact // the caches that have been taken in this round
+	copy   *gather.Parts // nil until it is needed
+	pieces *piece.Set    // likewise
 }
-
-// A referrer is one member, as it names caches for one piece.
-type referrer struct {
-	member proof.Key
-	index  int
-}
-
-// maxReferrals is how many caches one member may name for one piece in a round: one in its head, and two in place of the piece.
-const maxReferrals = 3
 
 // addClaim takes note of what a head claims.
 func (r *read) addClaim(s *source) {
@@ -51,10 +40,10 @@ func (r *read) addClaim(s *source) {
 		if i = slices.IndexFunc(r.claims, func(c *claim) bool { return h.Revision.After(c.ref.Revision) }); i < 0 {
 			i = len(r.claims)
 		}
-		r.claims = slices.Insert(r.claims, i, &claim{read: r, ref: ref, size: h.Size})
+		r.claims = slices.Insert(r.claims, i, &claim{read: r, ref: ref, size: h.Size, heardAt: s.headAt})
 	}
 	c := r.claims[i]
-	s.claim, c.hot, c.trusted = c, c.hot || h.Hot(), c.trusted || !r.shunned(s)
+	s.claim, c.hot = c, c.hot || namesCaches(h)
 	if h.Held {
 		c.holders++
 	}
@@ -63,21 +52,31 @@ func (r *read) addClaim(s *source) {
 // pursueClaims drives the fetches that could change the result. It returns when to look again for
 // those that are worth waiting for, or zero, and when for those that are not.
 func (r *read) pursueClaims() (wake, meanwhile time.Time) {
-	for _, c := range r.claims {
-		var forCopy, forPieces time.Time
+	for _, c := range r.claims { // first, since what is served decides how long the newer claims are waited for
 		if c.needsPieces() {
+			c.collectPieces()
+		}
+	}
+	for i, c := range r.claims {
+		var forCopy, forPieces time.Time
+		if c.pieces != nil && c.needsPieces() {
 			forPieces = c.pursuePieces()
 		}
 		if c.needsCopy() {
 			forCopy = c.pursueCopy()
 		}
-		meanwhile = fetch.Sooner(meanwhile, fetch.Sooner(forCopy, forPieces))
+		meanwhile = gather.Sooner(meanwhile, gather.Sooner(forCopy, forPieces))
 		next := r.whileWorthwhile(c, c.copy, forCopy)
 		if !forPieces.IsZero() && c.proven() { // until then the claim may be a liar's
-			next = fetch.Sooner(next, r.whileWorthwhile(c, c.pieces.Fetch, forPieces))
+			next = gather.Sooner(next, r.whileWorthwhile(c, c.pieces.Parts, forPieces))
 		}
 		// An honest member holds this one. To fetch an older one too would double the load on a cohort that has fallen behind.
-		if wake = fetch.Sooner(wake, next); !next.IsZero() && c.holders > r.genesis.Faults() && c.ref.Revision.After(r.tally.Served().Revision()) {
+		if wake = gather.Sooner(wake, next); !next.IsZero() && c.holders > r.genesis.Faults() && c.ref.Revision.After(r.tally.Served().Revision()) {
+			for _, older := range r.claims[i+1:] {
+				if older.pieces != nil {
+					older.pieces.Restart()
+				}
+			}
 			break
 		}
 	}
@@ -86,6 +85,32 @@ func (r *read) pursueClaims() (wake, meanwhile time.Time) {
 
 func (c *claim) proven() bool {
 	return slices.ContainsFunc(c.read.tally.Proven(), func(v proof.Verified) bool { return v.Ref() == c.ref })
+}
+
+// madeBy reports whether any source of some kind makes the claim.
+func (c *claim) madeBy(kind func(*source) bool) bool {
+	for s := range c.read.inRotation {
+		if s.claim == c && kind(s) {
+			return true
+		}
+	}
+	return false
+}
+
+// isBluff reports whether all who make the claim have been asked for its proof, and have shown none.
+func (c *claim) isBluff() bool {
+	return !c.proven() && c.holders <= c.read.genesis.Faults() && !c.madeBy(func(s *source) bool { return !s.bluffs })
+}
+
+// trusted reports whether anyone makes the claim who has not let us down lately.
+func (c *claim) trusted() bool { return c.madeBy(func(s *source) bool { return !c.read.shunned(s) }) }
+
+// hasReached reports whether a member whose head names an older revision most likely has this proven one by now, since the read
+// has crossed its write. That is so if few claim it, or if the member is nearer than those, and so has answered too early to know.
+func (c *claim) hasReached(s *source) bool {
+	r := c.read
+	return s.head.Held && c.ref.Revision.After(s.head.Revision) &&
+		(c.holders+len(r.sources)-r.heard <= r.genesis.Faults() || c.heardAt.Sub(s.headAt) > minPatience)
 }
 
 // inPieces reports whether the bytes are to be fetched in pieces.
@@ -118,25 +143,26 @@ func (c *claim) needsPieces() bool {
 func (c *claim) pursueCopy() (wake time.Time) {
 	r := c.read
 	if c.copy == nil {
-		c.copy = fetch.New(r.link, r.peers, c, 0)
+		c.copy = gather.New(r.link, r.peers, c, 0)
+		c.copy.Wary = r.cold
 		r.adopt(c.copy, false)
 	}
 	for s := range r.inRotation {
-		if s.claim == c {
+		if s.claim == c || s.head != nil && c.copyBytes() > 0 && c.hasReached(s) && c.proven() {
 			role := r.roleOf(s)
 			if !s.head.Held {
-				role = fetch.Reserve
+				role = gather.Reserve
 			}
-			c.copy.Add(fetch.Source{Contact: s.Contact, Role: role, Trip: r.fairTrip(s)})
+			c.copy.Add(r.laneFor(s, role))
 		}
 	}
 	return c.pursue(c.copy)
 }
 
-func (c *claim) pursue(f *fetch.Fetch) time.Time {
+func (c *claim) pursue(f *gather.Parts) time.Time {
 	silentAt := c.read.review(c, f)
 	if wake := f.Pursue(); !wake.IsZero() {
-		return fetch.Sooner(wake, silentAt)
+		return gather.Sooner(wake, silentAt)
 	}
 	return time.Time{}
 }
@@ -149,7 +175,7 @@ func (c *claim) copyBytes() int {
 	return int(min(c.size, c.read.atOnce))
 }
 
-// Request implements [fetch.Job], for the copy.
+// Request implements [gather.Job], for the copy.
 func (c *claim) Request(int) (wire.Message, int) {
 	request := &wire.Fetch{Ref: c.ref}
 	if c.copyBytes() > 0 {
@@ -158,106 +184,82 @@ func (c *claim) Request(int) (wire.Message, int) {
 	return request, c.copyBytes()
 }
 
-// Accept implements [fetch.Job].
+// Accept implements [gather.Job].
 func (c *claim) Accept(_ int, a rpc.Answer) error {
-	if guessed := rpc.Is[*wire.Query](a.Request); guessed && c.read.source(a.From.ID).sentCopy {
-		return fetch.ErrSpent // the read has taken whatever it brought
+	s := c.read.source(a.From.ID)
+	if guessed := rpc.Is[*wire.Query](a.Request); guessed && s.sentCopy && (s.claim == c || !c.ref.Revision.After(s.head.Revision)) {
+		return gather.ErrSpent // the read has taken whatever it brought
 	} else if guessed {
-		return fetch.ErrWrongGuess
+		return gather.ErrWrongGuess
 	}
 	r, maxBytes := c.read, a.Request.(*wire.Fetch).MaxBytes
 	served, err := rpc.As[*wire.Copy](a)
-	if errors.Is(err, wire.ErrMissing) {
+	if s.claim != c && (errors.Is(err, wire.ErrMissing) || err == nil && !served.HasBytes()) {
+		return gather.ErrSpent
+	} else if errors.Is(err, wire.ErrMissing) {
 		return errWithheld // it has just said that it has the proof
 	} else if err != nil {
 		return err
 	}
-	s := r.source(a.From.ID)
 	if err := r.takeCopy(s, s.head, served, maxBytes); err != nil {
 		return err
 	}
 	if r.tally.Served().Ref() != c.ref || c.needsCopy() {
-		return fetch.ErrSpent
+		return gather.ErrSpent
 	}
 	return nil
 }
 
-func (c *claim) pursuePieces() (wake time.Time) {
+// collectPieces gives the tally the bytes, once every piece and the proof have come.
+func (c *claim) collectPieces() {
 	r := c.read
 	if c.pieces == nil {
 		c.pieces = piece.NewSet(r.link, r.peers, c.ref, c.size)
-		c.pieces.Redirected = func(by proof.Key, to wire.Cache) {
-			if s := r.source(by); s != nil { // caches that named further caches could go on for ever
-				c.addCache(s, to)
-			}
-		}
-		r.adopt(c.pieces.Fetch, true)
+		r.adopt(c.pieces.Parts, true)
 	}
-	if c.pieces.Done() {
-		if c.proven() {
-			r.tally.AddBytes(c.ref, c.pieces.Bytes())
-		}
-		return time.Time{}
+	if c.pieces.Done() && c.proven() {
+		r.tally.AddBytes(c.ref, c.pieces.Bytes())
 	}
-	for s := range r.inRotation {
-		if s.head != nil && (s.claim == c || c.proven()) { // caches keep to their pieces from one revision to the next
-			for _, cache := range s.head.Caches {
-				c.addCache(s, cache)
-			}
-		}
-	}
-	// If few claim what is proven, the read has crossed a write, which will have reached the others by now.
-	crossed := c.proven() && c.holders+len(r.sources)-r.heard <= r.genesis.Faults()
-	early := r.heard < r.genesis.Threshold && r.link.Now().Before(r.askedAt.Add(r.peers.Reach(flow.Peer{})))
-	for s := range r.inRotation {
-		h, role := s.head, r.roleOf(s)
-		switch {
-		case h == nil, s.claim != c && !c.proven():
-			continue
-		case early && (s.claim != c || !h.Held || h.Uplink.Time(h.Uplink.Waiting) > r.trip/2):
-			continue // a better source is likely to turn up sooner than this one would deliver
-		case h.Hot() && r.heard < r.genesis.Threshold && r.link.Now().Before(r.askedAt.Add(hearOut)):
-			continue // the heads to come will name caches for the other pieces
-		case s.claim == c && h.Held:
-			if h.Hot() || r.hot > r.genesis.Faults() {
-				role = fetch.Reserve
-			}
-		case !crossed || !h.Held || h.Hot():
-			role = fetch.Reserve // it may have the bytes by now, or have them as the proposal that it voted for
-		}
-		c.pieces.Add(fetch.Source{
-			Contact: s.Contact, Role: role, Trip: r.fairTrip(s),
-			Backlog: h.Uplink.Time(h.Uplink.Waiting), PerPart: h.Uplink.Time(wire.PieceBytes),
-		})
-	}
-	// The next round may find a newer revision, and begin again. Readers who all do that keep a full cohort full.
-	c.pieces.Insists = c.proven() && c.holders > r.genesis.Faults()
-	return c.pursue(c.pieces.Fetch)
 }
 
-// addCache adds a cache that a member has named. It may take longer than a member, since it may be fetching its piece.
-// Caches are outside the cohort, so a member that is named as one is passed over, and is not blamed for what it would fail to do.
-func (c *claim) addCache(by *source, cache wire.Cache) {
-	r, from := c.read, referrer{by.ID, cache.Index}
-	named := c.referrals[from]
-	if r.source(cache.ID) != nil || len(named) == maxReferrals || slices.ContainsFunc(named, func(o proof.Contact) bool { return same(o, cache.Contact) }) {
-		return
+func (c *claim) pursuePieces() (wake time.Time) {
+	r := c.read
+	if c.pieces.Done() {
+		return time.Time{}
 	}
-	if c.referrals == nil {
-		c.referrals = make(map[referrer][]proof.Contact)
+	proven := c.proven()
+	for s := range r.inRotation {
+		if s.head == nil || s.claim != c && !proven && c.holders <= r.genesis.Faults() {
+			continue
+		}
+		lane := r.laneFor(s, r.roleOf(s))
+		// It may have the bytes by now, or have them as the proposal that it voted for.
+		lane.Unsure = !s.head.Held || s.claim != c && !c.hasReached(s)
+		switch {
+		case isCrowded(s.head) && r.awaitsHeads():
+			continue
+		case isCrowded(s.head) || r.crowded > r.genesis.Faults():
+			lane.Role = gather.Reserve
+		case s.head.Revision.After(c.ref.Revision) || s.head.Uplink.BytesPerSecond == 0 && lane.Unsure:
+			lane.Role = gather.Reserve
+		}
+		c.pieces.Add(lane)
 	}
-	c.referrals[from] = append(named, cache.Contact)
-	peer, role := r.peers.Get(cache.ID), r.roleOf(by)
-	if r.askedAt.Before(peer.ShunnedUntil) {
-		role = fetch.Doubtful
+	if proven || c.hot { // caches keep to their pieces from one revision to the next
+		r.addCaches(c.pieces.Parts)
 	}
-	c.pieces.Add(fetch.Source{Contact: cache.Contact, Role: role, Only: 1 << cache.Index, Trip: max(r.peers.Reach(peer), r.trip) * 3 / 2})
+	if c.pieces.EarlyUntil = (time.Time{}); r.heard < r.genesis.Threshold {
+		c.pieces.EarlyUntil = r.sources[0].queryAt.Add(max(r.peers.Reach(flow.Peer{}), r.grace()))
+	}
+	// The next round may find a newer revision, and begin again. Readers who all do that keep a full cohort full.
+	c.pieces.Insists = proven && c.holders > r.genesis.Faults()
+	return c.pursue(c.pieces.Parts)
 }
 
 // fetches yields those that the read has begun.
-func (r *read) fetches(yield func(*fetch.Fetch) bool) {
+func (r *read) fetches(yield func(*gather.Parts) bool) {
 	for _, c := range r.claims {
-		if c.copy != nil && !yield(c.copy) || c.pieces != nil && !yield(c.pieces.Fetch) {
+		if c.copy != nil && !yield(c.copy) || c.pieces != nil && !yield(c.pieces.Parts) {
 			return
 		}
 	}
@@ -268,6 +270,6 @@ func (r *read) forgetClaims() {
 	r.claims = slices.DeleteFunc(r.claims, func(c *claim) bool { return c.pieces == nil || !c.proven() || !r.tally.Wants(c.ref) })
 	for _, c := range r.claims {
 		c.pieces.Restart()
-		c.copy, c.holders, c.trusted, c.referrals = nil, 0, false, nil
+		c.copy, c.holders = nil, 0
 	}
 }

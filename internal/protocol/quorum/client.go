@@ -8,10 +8,12 @@ package quorum
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/upload"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -49,13 +51,16 @@ const (
 // A Client holds what calls have in common: routes, and what it has seen of peers.
 // It is safe for concurrent use.
 type Client struct {
-	verifier *proof.Verifier
-	genesis  *proof.Genesis
-	hints    func(proof.BlockID) []proof.Contact
-	routes   *routes
-	allowed  *recent.Map[author, struct{}] // given a permit, and not refused since
-	peers    *flow.Peers
-	sizes    recentSizes
+	verifier  *proof.Verifier
+	genesis   *proof.Genesis
+	hints     func(proof.BlockID) []proof.Contact
+	routes    *routes
+	allowed   *recent.Map[author, struct{}] // given a permit, and not refused since
+	line      upload.Line
+	peers     *flow.Peers
+	sizes     recentSizes
+	advice    *recent.Map[proof.BlockID, recentAdvice]
+	directory atomic.Pointer[Directory]
 }
 
 // NewClient returns a client that keeps up to maxRoutes routes, and a table of about as many peers.
@@ -63,9 +68,16 @@ type Client struct {
 func NewClient(v *proof.Verifier, maxRoutes int, hints func(proof.BlockID) []proof.Contact) *Client {
 	c := &Client{verifier: v, genesis: v.Genesis(), hints: hints, peers: flow.NewPeers(max(maxRoutes, 4096))}
 	c.routes = &routes{byPrefix: recent.New[proof.Prefix, *Route](maxRoutes)}
+	c.advice = recent.New[proof.BlockID, recentAdvice](128)
 	c.allowed = recent.New[author, struct{}](1024)
 	return c
 }
+
+// A Directory returns the members of a block's cohort and its term, which is zero if it knows none. It may be out of date.
+type Directory func(proof.BlockID) ([]proof.Contact, proof.Term)
+
+// Consult has reads take d for a guide that answers at once.
+func (c *Client) Consult(d Directory) { c.directory.Store(&d) }
 
 // Peers returns the client's table of peers.
 func (c *Client) Peers() *flow.Peers { return c.peers }
@@ -84,6 +96,8 @@ type call struct {
 	search     *search               // for a newer route; nil until there is a reason to look for one
 	parked     []rpc.Answer          // from leads that no charter seats yet
 
+	absences absences
+
 	setbacks  int // rounds that ended with members unheard
 	following int // members being asked for a newer charter
 }
@@ -93,18 +107,31 @@ type call struct {
 func (c *Client) approach(link rpc.Link, block proof.BlockID) call {
 	known := c.routes.get(block)
 	if known == nil || c.expired(link, known) {
-		return c.beginCall(link, block, noRoute)
+		known = noRoute
 	}
-	return c.beginCall(link, block, known)
+	return c.begin(link, block, known, true)
 }
 
 func (c *Client) beginCall(link rpc.Link, block proof.BlockID, route *Route) call {
+	return c.begin(link, block, route, false)
+}
+
+func (c *Client) begin(link rpc.Link, block proof.BlockID, route *Route, toRead bool) call {
 	k := call{Client: c, link: link, block: block, route: route}
 	if route == noRoute || k.now() >= route.usedAt().Add(c.genesis.Timing.Lease) {
 		k.search = c.newSearch(link, block, route)
+		k.search.request.ToRead = toRead
+		if d := c.directory.Load(); d != nil && toRead {
+			k.search.follow((*d)(block))
+		}
 		// The stewards are no part of a mere check on a route.
 		if k.search.lineUp(nil); route == noRoute || len(k.search.queue) > 0 {
 			k.search.wave()
+		}
+		if route == noRoute {
+			for _, guide := range c.routes.guides.distant() {
+				k.search.askGuide(guide)
+			}
 		}
 	}
 	return k
@@ -152,7 +179,8 @@ func (c *call) takeLate(a rpc.Answer) bool {
 	if !rpc.Is[*wire.Locate](a.Request) {
 		return false
 	}
-	if seat := c.route.Charter.Seat(a.From.ID); a.Err == nil && seat >= 0 && !c.route.hasReached(c.route.Contact(seat)) {
+	if seat := c.route.Charter.Seat(a.From.ID); a.Err == nil && seat >= 0 &&
+		(!c.route.hasReached(c.route.Contact(seat)) || c.route.seatAt(a.From) < 0 && c.absences.excuse(a.From.ID)) {
 		addrs := slices.Clone(c.route.Addrs)
 		addrs[seat] = a.From.Addrs
 		c.route = c.readdress(c.route, addrs)
@@ -160,6 +188,28 @@ func (c *call) takeLate(a rpc.Answer) bool {
 		c.search.reach(a.From)
 	}
 	return true
+}
+
+// Absences are the members that a write has failed to reach where they used to answer. Each may be moved by one late answer.
+// A new address ends the round that is under way, so liars who could do that again and again would stop a write.
+type absences map[proof.Key]bool // true once it has been moved
+
+func (as *absences) note(member proof.Key) {
+	if *as == nil {
+		*as = make(absences)
+	}
+	if _, noted := (*as)[member]; !noted {
+		(*as)[member] = false
+	}
+}
+
+// excuse reports whether a member may be moved, and counts that as done.
+func (as absences) excuse(member proof.Key) bool {
+	moved, noted := as[member]
+	if noted {
+		as[member] = true
+	}
+	return noted && !moved
 }
 
 // sleep waits for d, and discards all answers but those that show where a member is.

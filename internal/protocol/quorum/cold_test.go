@@ -21,7 +21,7 @@ type farCohort struct {
 	net    *prooftest.Network
 	cohort *prooftest.Cohort
 	newest *wire.Copy
-	caches []wire.Cache // if any, the block is hot
+	caches []wire.Holder // if any, the block is hot
 	bad    func(proof.Key) bool
 	older  *wire.Copy          // the revision before
 	lags   func(seat int) bool // whether a member's head is still of that
@@ -78,7 +78,7 @@ func (f *farCohort) answer(to proof.Contact, request wire.Message) (wire.Message
 	}
 	return &wire.Head{
 		Standing: wire.Standing{Term: f.cohort.Charter.Term, Open: true},
-		Revision: p.Revision, Hash: p.Hash(), Size: p.Size, Held: true, Caches: f.caches,
+		Revision: p.Revision, Hash: p.Hash(), Size: p.Size, Held: true, Advice: wire.Advice{Holders: f.caches}, Crowded: len(f.caches) > 0,
 	}, delay
 }
 
@@ -133,10 +133,10 @@ func TestAHotBlockComesFromItsCachesThoughOneLies(t *testing.T) {
 }
 
 // cachesOf names each of some peers as a cache for every piece.
-func cachesOf(pieces int, ids ...byte) (caches []wire.Cache) {
+func cachesOf(pieces int, ids ...byte) (caches []wire.Holder) {
 	for _, id := range ids {
 		for index := range pieces {
-			caches = append(caches, wire.Cache{Contact: proof.Contact{ID: proof.Key{id}}, Index: index})
+			caches = append(caches, wire.Holder{Contact: proof.Contact{ID: proof.Key{id}}, Pieces: 1 << index})
 		}
 	}
 	return caches
@@ -148,35 +148,6 @@ func TestTheMembersServeWhatTheCachesOfAHotBlockDoNot(t *testing.T) {
 	f.bad = func(id proof.Key) bool { return id == proof.Key{1} }
 	if f.read(t, nil, 4); f.sent != 2*wire.PieceBytes {
 		t.Errorf("members sent %d bytes", f.sent)
-	}
-}
-
-func TestAReaderGoesToTheCachesThatBusyMembersNameButNotToThoseThatCachesDo(t *testing.T) {
-	f := newFarCohort(512 << 10)
-	client := quorum.NewClient(f.net.Verifier(), 8, nil)
-	if _, err := client.Learn(routeTo(f.cohort)); err != nil {
-		t.Fatal(err)
-	}
-	honest, liar, decoy := proof.Key{1}, proof.Key{2}, proof.Key{3}
-	link := rpctest.NewLink(f.net.Now.Std(), time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-		if to.ID == decoy {
-			t.Error("the reader followed a cache's word")
-		}
-		if r, ok := request.(*wire.FetchPiece); ok && to.ID != honest {
-			named := honest
-			if to.ID == liar {
-				named = decoy
-			} else if f.cohort.Charter.Seat(to.ID) < 2 {
-				named = liar
-			}
-			return &wire.Cache{Contact: proof.Contact{ID: named}, Index: r.Index}, hop
-		}
-		reply, _ := f.answer(to, request)
-		return reply, hop
-	})
-	got, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()})
-	if err != nil || !got.Fresh || !bytes.Equal(got.Bytes, f.newest.Bytes) {
-		t.Fatalf("read %v, fresh %v: %v", got.Revision(), got.Fresh, err)
 	}
 }
 

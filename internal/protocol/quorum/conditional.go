@@ -37,6 +37,9 @@ const maxYields = 2
 // conditional makes one attempt at a conditional write. As in Paxos, it reserves
 // a revision, and must finish what it finds begun before it may speak of a conflict.
 func (w *write) conditional() (proof.Verified, error) {
+	if err := w.awaitApproval(); err != nil {
+		return proof.Verified{}, err
+	}
 	if err := w.awaitOpen(); err != nil {
 		return proof.Verified{}, err
 	}
@@ -116,7 +119,8 @@ func (w *write) mayFinish(p *proof.Proposal) error {
 		w.yielded++
 		return errUnderWay
 	}
-	if p.Grant == nil || slices.Contains(w.revoked, p.Writer()) {
+	// The collection's own key can have been revoked only if ours leads back to the recovery key, or is that key.
+	if p.Grant == nil && (w.Grant == nil || w.Grant.IsPlain()) || slices.Contains(w.revoked, p.Writer()) {
 		return nil // reserve has heard of it from more members than can be lying
 	}
 	route := w.route
@@ -152,15 +156,18 @@ func (w *write) excludes(p *proof.Proposal) bool {
 func (w *write) finish(top item, under *proof.Reservation) (v proof.Verified, err error) {
 	v = top.proven
 	if v.IsZero() {
-		change := top.proposal.Change
-		if w.Grant != nil {
-			change.KeepFrom = proof.Revision{} // not ours to order
+		var change proof.Change
+		if change, err = w.adopt(top.proposal); err != nil {
+			return v, err
 		}
 		if err = w.deliver(&change, top.bytes); err == nil {
 			v, err = w.vote(under.Bid, change, top.bytes, under)
 		}
 		if lacksRoom(err) && change != w.Change && (w.Change.Deleted || !w.Change.KeepFrom.IsZero()) {
 			v, err = w.overdraw(change, top.bytes, under)
+		}
+		if lacksRoom(err) && change != w.Change && !w.noRoom { // it may be that only liars have it
+			w.noRoom, err = true, errUnderWay
 		}
 		if err != nil {
 			return v, err

@@ -130,7 +130,7 @@ func (h *history) takeOver(seat int) bool {
 			if shown == nil {
 				return new(wire.Pending), trip
 			}
-			return &wire.Pending{Proposals: []proof.Proposal{shown.Proposal}, Stacks: []wire.Stack{stack}}, trip
+			return &wire.Pending{Proposals: []proof.Proposal{shown.Proposal}, Unvouched: []proof.Revision{stack.Unvouched}}, trip
 		case *wire.FetchBytes:
 			return &wire.Bytes{Bytes: shown.Bytes}, trip
 		}

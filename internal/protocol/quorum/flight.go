@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/gather"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -19,9 +19,14 @@ import (
 // each for a share of the pieces in case it is large. When the heads show what there is to fetch, that
 // fetch adopts the guesses, and so asks only for what the dead, the liars and the busy have left out.
 
+// A cold reader has members that are likely to be beyond longTrip send their proofs with their heads. That costs
+// each a packet, and saves the round trip in which a claim of something newer would be proved or disproved.
+const longTrip = 75 * time.Millisecond
+
 // A guess is a request of the first flight for a copy or a piece.
 type guess struct {
 	to      proof.Contact
+	cache   *cache       // unless it went to a member
 	request wire.Message // a Query or a Guess
 	at      time.Time
 	answer  *rpc.Answer // nil until it has come
@@ -33,7 +38,7 @@ func (r *read) open() {
 	unasked := buffer[:0]
 	for s := range r.inRotation {
 		if s.query == nil {
-			unasked = append(unasked, s)
+			unasked, s.unmet = append(unasked, s), wire.IsHidden(s.Contact) && !r.isWarm(s)
 		}
 	}
 	if len(unasked) == 0 || r.link.Now().Before(r.headsAt) {
@@ -43,6 +48,7 @@ func (r *read) open() {
 	if len(unasked) > r.genesis.Faults() && r.heard == 0 && r.tally.Best().IsZero() && r.headsAt.IsZero() {
 		r.gauge()
 		copies, pieces = r.plan(unasked)
+		r.cold = len(copies) > 1
 	}
 
 	now, plain := r.link.Now(), &wire.Query{Block: r.block, Revision: r.Revision, TakesCaches: !r.NoBytes}
@@ -52,23 +58,30 @@ func (r *read) open() {
 			r.headsAt, unasked = now.Add(r.peers.HedgeAfter(flow.FlightBytes, r.peers.Reach(copies[0].Peer))), nil
 		}
 	}
-	r.queries = append(r.queries, plain)
+	proving := &wire.Query{Block: r.block, Revision: r.Revision, TakesCaches: !r.NoBytes, WithProof: true}
+	r.queries = append(r.queries, plain, proving)
 	// Heads go first, so that they are not behind any bytes.
 	for _, s := range unasked {
 		if s.query == nil {
-			s.query, s.queryAt = plain, now
-			r.link.Ask(s.Contact, plain, r.timeoutFor(s))
+			if s.query, s.queryAt = plain, now; !r.isWarm(s) && r.peers.Trip(s.Peer) > longTrip {
+				s.query = proving
+			}
+			r.link.Ask(s.Contact, s.query, r.timeoutFor(s))
 		}
 	}
 	for _, s := range copies {
-		if s.query == plain {
+		if r.cold {
 			r.guess(s, r.copyQuery())
 		} else {
 			r.guess(s, s.query)
 		}
 	}
 	for index, s := range pieces {
-		r.guess(s, &wire.Guess{Block: r.block, Revision: r.Revision, Index: index, Above: r.atOnce})
+		if c := r.cacheFor(index); c != nil {
+			r.guessAt(c, &wire.Guess{Block: r.block, Revision: r.Revision, Index: index})
+		} else if r.largest > r.atOnce {
+			r.guess(s, &wire.Guess{Block: r.block, Revision: r.Revision, Index: index, Above: r.atOnce})
+		}
 	}
 }
 
@@ -82,9 +95,18 @@ func (r *read) copyQuery() *wire.Query {
 	return q
 }
 
-func (r *read) guess(s *source, request wire.Message) {
+func (r *read) guess(s *source, request wire.Message) *guess {
 	r.guesses = append(r.guesses, guess{to: s.Contact, request: request, at: r.link.Now()})
 	r.link.Ask(s.Contact, request, r.timeoutFor(s))
+	return &r.guesses[len(r.guesses)-1]
+}
+
+// target returns whom a guess went to.
+func (r *read) target(g guess) *source {
+	if g.cache != nil {
+		return &g.cache.source
+	}
+	return r.source(g.to.ID)
 }
 
 // timeoutFor is short for a member that has been silent, or calls to the dead would pile up.
@@ -102,18 +124,23 @@ func (r *read) plan(members []*source) (copies, pieces []*source) {
 	}
 	now, sound := r.link.Now(), make([]*source, 0, len(members))
 	for _, s := range members {
-		if !s.Silent && r.roleOf(s) == fetch.Preferred {
+		if !s.Silent && r.roleOf(s) == gather.Preferred {
 			sound = append(sound, s)
 		}
 	}
 	if len(sound) == 0 {
 		return nil, nil
 	}
+	// Bytes from behind NAT must wait for a connection, which takes longer than the others need to send them all.
+	unmet := func(s *source) bool { return s.unmet }
+	if slices.ContainsFunc(sound, func(s *source) bool { return !unmet(s) }) {
+		sound = slices.DeleteFunc(sound, unmet)
+	}
 	// Those that have just answered are alive. In a large network there is often none, or only the one that showed the way.
 	rank := func(s *source) (rank int) {
 		if s.Smoothed > r.slowTrip {
 			return 2
-		} else if now.Sub(s.HeardAt) > warmFor {
+		} else if !r.isWarm(s) {
 			return 1
 		}
 		return 0
@@ -124,7 +151,7 @@ func (r *read) plan(members []*source) (copies, pieces []*source) {
 	if len(sound) > 1 && rank(sound[1]) > 0 && !r.AnyHolder && r.peers.Spare(now) && r.peers.Spend(now, flow.Hedged, wire.PieceBytes) == 0 {
 		copies = sound[:2]
 	}
-	if !r.NoBytes && r.largest > r.atOnce && r.rounds == 0 && !r.route.throttle.Holding(now) && !r.peers.Backlogged.Load() {
+	if !r.NoBytes && (r.largest > r.atOnce || len(r.caches) > 0) && r.rounds == 0 && !r.route.throttle.Holding(now) && !r.peers.Backlogged.Load() {
 		for index := range piece.Count(r.largest) {
 			pieces = append(pieces, sound[index%len(sound)])
 		}
@@ -133,14 +160,18 @@ func (r *read) plan(members []*source) (copies, pieces []*source) {
 }
 
 // adopt has a new fetch count on the guesses that may bring its parts, and gives it those answers that have come.
-func (r *read) adopt(f *fetch.Fetch, ofPieces bool) {
+func (r *read) adopt(f *gather.Parts, ofPieces bool) {
 	for _, g := range r.guesses {
 		part, isPiece := 0, false
 		if guessed, ok := g.request.(*wire.Guess); ok {
 			part, isPiece = guessed.Index, true
 		}
 		if isPiece == ofPieces {
-			f.Adopt(fetch.Source{Contact: g.to, Trip: r.fairTrip(r.source(g.to.ID))}, part, g.request, g.at)
+			lane := gather.Source{Contact: g.to, Trip: r.fairTrip(r.target(g))}
+			if g.cache != nil {
+				lane.Only = g.cache.pieces
+			}
+			f.Adopt(lane, part, g.request, g.at)
 			if g.answer != nil {
 				f.Take(*g.answer)
 			}
@@ -148,30 +179,47 @@ func (r *read) adopt(f *fetch.Fetch, ofPieces bool) {
 	}
 }
 
-// review has a claim's fetch write off the guesses at members that do not hold that revision, or seem
+// review has a claim's fetch doubt the guesses at members that do not hold that revision, or seem
 // to be dead. It returns when the next of the members that have yet to answer will seem so, or zero.
-func (r *read) review(c *claim, f *fetch.Fetch) (wake time.Time) {
+func (r *read) review(c *claim, f *gather.Parts) (wake time.Time) {
 	now := r.link.Now()
 	for _, g := range r.guesses {
-		s := r.source(g.to.ID)
-		switch silentAt := r.silentAt(s, g.at); {
-		case g.answer != nil, s.claim == c && s.head.Held:
+		s, doubted := r.target(g), false
+		switch silentAt := r.silentAt(s, g); {
+		case g.answer != nil:
+			continue
+		case slices.ContainsFunc(r.parked, func(a rpc.Answer) bool { return a.Request == g.request }):
+			doubted = true // no charter seats that peer, so its answer may never be taken
+		case s.claim == c && s.head.Held, g.cache != nil && s.head != nil:
 		case s.head == nil && g.request == s.query: // it may be sending a long copy, so to ask another is a hedge
-		case s.head == nil && s.err == nil && !s.Silent && now.Sub(s.HeardAt) < warmFor: // its head is more likely lost than it is dead
+		case s.head == nil && s.err == nil && !s.Silent && r.isWarm(s): // its head is more likely lost than it is dead
 		case s.head == nil && s.err == nil && now.Before(silentAt):
-			wake = fetch.Sooner(wake, silentAt)
+			wake = gather.Sooner(wake, silentAt)
 		default:
-			f.WriteOff(g.request)
+			doubted = true
 		}
+		f.Doubt(g.request, doubted)
 	}
 	return wake
 }
 
-// silentAt returns when a member that was asked at some time seems to be dead, if it has yet to answer.
-// The more the others' heads were spread out, by distance or by queues, the longer that takes.
-func (r *read) silentAt(s *source, asked time.Time) time.Time {
-	return asked.Add(max(r.peers.Reach(s.Peer), r.grace(), r.trip+min(2*(r.trip-r.quickest), r.trip)))
+// silentAt returns when a member that has yet to answer seems to be dead, by how long its fellows have taken.
+// The more their heads were spread out, by distance or by queues, the longer that takes.
+func (r *read) silentAt(s *source, g guess) time.Time {
+	soon, reach := r.trip+r.trip/16, r.peers.Reach(s.Peer)
+	switch {
+	case r.heard > r.genesis.Faults() && rpc.Is[*wire.Query](g.request): // to be wrong costs only one small copy
+		return g.at.Add(soon)
+	case r.heard > 0 && rpc.Is[*wire.Query](g.request) && r.peers.Trip(s.Peer) > longTrip:
+		return g.at.Add(max(soon, r.peers.Trip(s.Peer)))
+	case r.heard >= r.genesis.Threshold:
+		return g.at.Add(max(reach, soon+(r.trip-r.quickest)/2))
+	}
+	return g.at.Add(max(reach, r.trip*3/2)) // or more are dead than should be
 }
+
+// isWarm reports whether a peer has just been heard from.
+func (r *read) isWarm(s *source) bool { return r.link.Now().Sub(s.HeardAt) < warmFor }
 
 // takeGuess takes an answer if it is to a guess, and reports whether it was.
 func (r *read) takeGuess(a rpc.Answer) bool {

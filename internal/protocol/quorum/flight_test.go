@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -164,9 +164,6 @@ func TestAReadThatAnyHolderSatisfiesGoesOnIfTheFirstHasNothing(t *testing.T) {
 
 // Heads wait behind other readers' pieces, and pieces take time. Neither shows that a member is dead.
 func TestPiecesThatAreOnTheirWayAreNotAskedForAgainBecauseAFewHeadsAreQuick(t *testing.T) {
-	if knownbug.Open(t, "faults-3") {
-		return
-	}
 	const size, late, sending = proof.MaxBlockBytes, farTrip * 3 / 10, farTrip / 2
 	f := newFarCohort(size)
 	for quick := 1; quick < f.net.Genesis.Threshold; quick++ {
@@ -205,5 +202,106 @@ func TestAReaderFinishesTheRevisionThatItHasMostOfThoughItsCohortIsBusy(t *testi
 	})
 	if f.sent > size {
 		t.Errorf("members sent %d bytes for a block of %d", f.sent, size)
+	}
+}
+
+// Idle members answer first, and those that have no bytes are idle.
+func TestAMemberThatLacksTheBytesIsNotAskedForThemBecauseItsHeadCameFirst(t *testing.T) {
+	f := newFarCohort(proof.MaxBlockBytes)
+	_, took := f.timeRead(t, 0, quorum.Read{}, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		reply, delay := f.firstFlight(to, request)
+		seat := f.cohort.Charter.Seat(to.ID)
+		if seat > 1 {
+			return reply, delay
+		} else if head, ok := reply.(*wire.Head); ok {
+			head.Held = seat == 0 // which withholds them
+			return head, delay - hop
+		}
+		return []wire.Message{&wire.Piece{Proposal: f.newest.Proof.Proposal}, missing}[seat], delay - hop
+	})
+	if took > 2*farTrip {
+		t.Errorf("the read took %v", took)
+	}
+}
+
+// A liar shows the large revision before a small one, and the members who were asked for that are dead.
+func TestAStaleClaimDoesNotMakeMembersWithSomethingNewerSendIt(t *testing.T) {
+	f := newFarCohort(proof.MaxBlockBytes)
+	f.write(2, 4<<10)
+	roles, vain := make(map[proof.Key]int), 0 // in the order asked
+	client := quorum.NewClient(f.net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(f.cohort))
+	client.Peers().Anyone.Set(flow.RTT{Smoothed: 2 * farTrip, Variation: farTrip})
+	link := rpctest.NewLink(f.net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if roles[to.ID] == 0 {
+			roles[to.ID] = len(roles) + 1
+		}
+		role := roles[to.ID]
+		if f.lags = func(int) bool { return role == 3 }; role > 3 && rpc.Is[*wire.FetchPiece](request) {
+			vain++
+		}
+		reply, _ := f.firstFlight(to, request)
+		return reply, []time.Duration{1: rpctest.Never, rpctest.Never, 2 * farTrip, farTrip, 4 * farTrip, 4 * farTrip, 4 * farTrip}[role]
+	})
+	if got, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()}); err != nil || !bytes.Equal(got.Bytes, f.newest.Bytes) || vain > 0 {
+		t.Errorf("read %v, and asked honest members for %d old pieces: %v", got.Revision(), vain, err)
+	}
+}
+
+// Three members have a new revision, and a second's queue for it. The others have voted for it, so they have its pieces too.
+func TestMembersThatLagShareTheLoadOfThoseThatAreSwamped(t *testing.T) {
+	f := newFarCohort(proof.MaxBlockBytes)
+	f.write(2, proof.MaxBlockBytes)
+	f.lags = func(seat int) bool { return seat > 2 }
+	_, took := f.timeRead(t, 0, quorum.Read{}, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		reply, delay := f.firstFlight(to, request)
+		swamped := !f.lags(f.cohort.Charter.Seat(to.ID))
+		switch head, isHead := reply.(*wire.Head); {
+		case rpc.Is[*wire.Publish](request):
+			reply = &wire.Ack{Standing: head.Standing}
+		case isHead && swamped:
+			head.Uplink = wire.Uplink{BytesPerSecond: 6e6, Waiting: 6e6}
+		case isHead:
+			head.Uplink.BytesPerSecond = 6e6
+		case rpc.Is[*wire.Guess](request):
+			reply = missing
+		case swamped && rpc.Is[*wire.Piece](reply):
+			delay += time.Second
+		}
+		return reply, delay
+	})
+	if took > 4*farTrip {
+		t.Errorf("the read took %v", took)
+	}
+}
+
+// Its question was lost, and by the time that it is repeated the block has been written again.
+func TestAHeadThatComesLongAfterTOthersDoesNotRestartARead(t *testing.T) {
+	const sending = 20 * farTrip
+	f, pushes := newFarCohort(proof.MaxBlockBytes), 0
+	f.write(2, proof.MaxBlockBytes)
+	f.lags = func(seat int) bool { return seat > 0 }
+	client, began := quorum.NewClient(f.net.Verifier(), 8, nil), f.net.Now.Std()
+	_, _ = client.Learn(routeTo(f.cohort))
+	link := rpctest.NewLink(began, time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		reply, delay := f.firstFlight(to, request)
+		if rpc.Is[*wire.Publish](request) {
+			pushes++
+		} else if rpc.Is[*wire.Piece](reply) {
+			delay = sending
+		} else if f.cohort.Charter.Seat(to.ID) == 0 && !rpc.Is[*wire.Fetch](request) {
+			delay = sending * 3 / 4
+		}
+		return reply, delay
+	})
+	got, err := client.Read(link, quorum.Read{Block: f.newest.Proof.Proposal.Block()})
+	if took := link.Now().Sub(began); err != nil || !got.Fresh || took > sending*5/4 {
+		t.Fatalf("read %v after %v, fresh %v: %v", got.Revision(), took, got.Fresh, err)
+	}
+	if got.Unfinished() {
+		got.Repair()
+	}
+	if pushes < f.net.Genesis.Threshold {
+		t.Errorf("the newer proof was handed to %d members", pushes)
 	}
 }

@@ -98,3 +98,25 @@ func (g *guides) nearest(table *flow.Peers) []proof.Contact {
 	}
 	return contacts
 }
+
+// distantGuides is two for each of three other parts of the world.
+const distantGuides = 6
+
+// distant returns a few guides, spread evenly over those that were far away at the last sorting. The
+// client may have been carried to where they are, and then those that it remembers as near are all far.
+func (g *guides) distant() (contacts []proof.Contact) {
+	const far = 30 * time.Millisecond // beyond twice the nearest, which is more than queues and jitter explain
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var all []proof.Contact
+	for _, k := range g.list {
+		if k.unanswered == 0 && k.trip > 2*g.list[0].trip+far {
+			all = append(all, k.Contact)
+		}
+	}
+	count := min(len(all), distantGuides)
+	for i := range count {
+		contacts = append(contacts, all[(2*i+1)*len(all)/(2*count)])
+	}
+	return contacts
+}

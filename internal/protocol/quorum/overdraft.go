@@ -46,10 +46,6 @@ func (w *write) overdraw(change proof.Change, bytes []byte, under *proof.Reserva
 	} else if err == nil {
 		err = errNotOpen
 	}
-	if lacksRoom(err) && !w.noRoom {
-		w.noRoom = true
-		return v, errUnderWay
-	}
 	return v, err
 }
 

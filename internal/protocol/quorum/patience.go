@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/gather"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -17,6 +18,15 @@ import (
 // that all of them could be lying. It covers the longest round trip on earth with one packet lost.
 const hearOut = 500 * time.Millisecond
 
+// farthest is the longest round trip on earth. Only what has been measured makes a read allow for a longer one.
+const farthest = 300 * time.Millisecond
+
+// fullQueue is what a router's queue adds to a round trip while a write fills it: 50 ms on the lab's lines, and some jitter.
+const fullQueue = 60 * time.Millisecond
+
+// mostJitter is half as much again as that of a bad home line. Jitter comes from the ends of a path, so distance adds none.
+const mostJitter = 15 * time.Millisecond
+
 // pursue sends whatever requests are due. It returns when to look again, or zero if nothing is worth waiting for.
 func (r *read) pursue() (wake time.Time) {
 	if r.satisfied() {
@@ -25,7 +35,7 @@ func (r *read) pursue() (wake time.Time) {
 	now := r.link.Now()
 	wait := func(until time.Time) {
 		if until.After(now) {
-			wake = fetch.Sooner(wake, until)
+			wake = gather.Sooner(wake, until)
 		}
 	}
 	if !r.headsAt.IsZero() && slices.ContainsFunc(r.sources, func(s source) bool { return s.query == nil }) {
@@ -43,7 +53,7 @@ func (r *read) pursue() (wake time.Time) {
 		}
 		if confirmed && !usable {
 			if at := r.askForProofAlone(s); at.After(now) {
-				meanwhile = fetch.Sooner(meanwhile, at)
+				meanwhile = gather.Sooner(meanwhile, at)
 			}
 		}
 		if s.waiting() {
@@ -88,7 +98,7 @@ func (r *read) satisfied() bool { return r.AnyHolder && r.usable() }
 
 // grace is how long after it was asked a member is waited for once t others have answered, in case
 // it is a lone holder. A quarter more than they took covers the jitter of members that are as near as they are.
-func (r *read) grace() time.Duration { return r.trip * 5 / 4 }
+func (r *read) grace() time.Duration { return r.trip + min(r.trip/4, mostJitter) }
 
 // patience is how long a working member may take. That is its own round trip with room to spare,
 // or longer if the others have been slow this time. It doubles with each round that was in vain.
@@ -117,13 +127,45 @@ func (r *read) deadlineForHead(s *source, usable, confirmed bool) time.Time {
 		wait = min(r.grace(), minPatience)
 	case confirmed:
 		wait = r.grace()
-	default:
+	case s.unmet: // its head comes through a relay
+		wait = r.patience(s) + r.peers.Reach(s.Peer)
+	case s.alive && !r.beyondConfirming(): // a full queue has dropped its query, and will delay the retransmission
+		wait = r.patience(s) + fullQueue
+	case r.isWarm(s) || r.setbacks > 0 || r.peers.NoDatagrams.Load():
 		wait = r.patience(s)
+	default: // a stranger's question and its answer are both sent twice, so there is no retransmission to wait for
+		wait = max(min(r.peers.Patience(s.Peer)-r.peers.Trip(s.Peer), farthest), r.peers.Reach(s.Peer)+fullQueue, r.trip*4/3)
 	}
 	if needed := !confirmed && (!usable || r.Strict) && !r.beyondConfirming(); !few && !needed {
 		wait = min(wait, r.longestWait())
 	}
 	return s.queryAt.Add(wait)
+}
+
+// putsOff leaves to read-repair a head that names something newer, long after t others have confirmed a revision whose bytes are on their way.
+// It reports whether it has. The read would have ended without that head if the bytes had been quick, and to begin again would make slow ones slower.
+func (r *read) putsOff(a rpc.Answer) bool {
+	head, ok := a.Reply.(*wire.Head)
+	best := r.tally.Best()
+	if !ok || r.NoBytes || r.heard < r.genesis.Threshold || !head.Revision.After(best.Revision()) {
+		return false
+	}
+	if s := r.source(a.From.ID); s == nil || s.head != nil || r.link.Now().Sub(s.queryAt) < max(hearOut, 2*r.trip) {
+		return false
+	}
+	confirming, holding := 0, 0
+	for s := range r.inRotation {
+		if h := s.head; h != nil && h.Standing == (wire.Standing{Term: r.route.Charter.Term, Open: true}) && !h.Revision.After(best.Revision()) && !s.lead {
+			if confirming++; h.Held && h.Hash == best.Ref().Hash {
+				holding++
+			}
+		}
+	}
+	if confirming < r.genesis.Threshold || holding <= r.genesis.Faults() || r.Floor.After(best.Revision()) {
+		return false
+	}
+	r.putOff = append(r.putOff, a)
+	return true
 }
 
 // beyondConfirming reports whether t members have answered, and the rest could not make the answer fresh.
@@ -139,7 +181,7 @@ func (r *read) beyondConfirming() bool {
 
 // whileWorthwhile returns wake, which is when a fetch for c wants to be looked at, for as long as the read
 // should wait for that fetch, and then zero. The likelier a claim is to be a lie, the shorter that is.
-func (r *read) whileWorthwhile(c *claim, f *fetch.Fetch, wake time.Time) time.Time {
+func (r *read) whileWorthwhile(c *claim, f *gather.Parts, wake time.Time) time.Time {
 	usable, confirmed := r.usable(), r.confirmed()
 	doubted := confirmed && !c.proven() // t members know of nothing so new
 	var times int
@@ -152,12 +194,12 @@ func (r *read) whileWorthwhile(c *claim, f *fetch.Fetch, wake time.Time) time.Ti
 		if !end.After(r.link.Now()) {
 			return time.Time{}
 		}
-		if times, wake = int(callTimeout/minPatience), fetch.Sooner(wake, end); !c.trusted {
+		if times, wake = int(callTimeout/minPatience), gather.Sooner(wake, end); !c.trusted() {
 			times = 8 // t say "absent", against one that has let us down
 		}
 	case !usable || c.holders > r.genesis.Faults() && c.ref.Revision.After(r.tally.Served().Revision()):
 		return wake // for as long as its bytes are moving
-	case doubted && !c.trusted:
+	case doubted && !c.trusted(), c.isBluff():
 		return time.Time{}
 	case doubted || c.ref == r.tally.Served().Ref():
 		times = 1
@@ -170,7 +212,7 @@ func (r *read) whileWorthwhile(c *claim, f *fetch.Fetch, wake time.Time) time.Ti
 	case end.IsZero():
 		return wake
 	case end.After(r.link.Now()):
-		return fetch.Sooner(wake, end)
+		return gather.Sooner(wake, end)
 	}
 	return time.Time{}
 }
@@ -201,14 +243,29 @@ func (r *read) fairTrip(s *source) time.Duration {
 	if !s.Known() {
 		return max(r.peers.Reach(s.Peer), r.trip)
 	}
+	if s.head == nil {
+		return max(min(s.Smoothed, r.slowTrip), r.trip)
+	}
 	return min(s.Smoothed, max(r.slowTrip, 2*r.trip))
+}
+
+// relayedTrips is about how many times as long as a head a first connection through a relay takes.
+const relayedTrips = 5
+
+// laneFor returns a member that has answered as a source of bytes.
+func (r *read) laneFor(s *source, role gather.Role) gather.Source {
+	lane := gather.Source{Contact: s.Contact, Role: role, Trip: r.fairTrip(s), Uplink: s.head.Uplink}
+	if s.unmet {
+		lane.Trip *= relayedTrips
+	}
+	return lane
 }
 
 // roleOf returns how gladly s is asked for bytes. When more have let us down than can be bad,
 // it was the day's fault, and the rest must not carry all the load.
-func (r *read) roleOf(s *source) fetch.Role {
+func (r *read) roleOf(s *source) gather.Role {
 	if !r.shunned(s) {
-		return fetch.Preferred
+		return gather.Preferred
 	}
 	shunned := 0
 	for i := range r.sources {
@@ -217,9 +274,9 @@ func (r *read) roleOf(s *source) fetch.Role {
 		}
 	}
 	if shunned > r.genesis.Faults() {
-		return fetch.Preferred
+		return gather.Preferred
 	}
-	return fetch.Doubtful
+	return gather.Doubtful
 }
 
 func (r *read) shunned(s *source) bool { return r.askedAt.Before(s.ShunnedUntil) }

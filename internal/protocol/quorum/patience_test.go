@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -349,6 +351,40 @@ func TestAReadThatWouldBeRefusedWaitsForTheSlowMembersThatItNeeds(t *testing.T) 
 			if _, err := client.Read(link, quorum.Read{Block: c.block(name), Strict: want == nil}); !errors.Is(err, want) {
 				t.Errorf("%s, with heads that take %v: %v", name, slow, err)
 			}
+		}
+	}
+}
+
+// Four members are behind NAT. Their heads come through a relay, and their bytes only once there is a connection.
+func TestAReadWaitsForTheHeadsOfHiddenMembersButNotForTheirBytes(t *testing.T) {
+	f := newFarCohort(proof.MaxBlockBytes)
+	route, began := routeTo(f.cohort), f.net.Now.Std()
+	for seat := range 4 {
+		route.Addrs[seat] = []string{"/ip4/192.0.2.1/tcp/4001/p2p-circuit"}
+	}
+	client := quorum.NewClient(f.net.Verifier(), 8, nil)
+	_, _ = client.Learn(route)
+	client.Peers().Anyone.Set(flow.RTT{Smoothed: farTrip, Variation: time.Millisecond})
+	for _, q := range []quorum.Read{{NoBytes: true}, {}} {
+		began = began.Add(time.Minute)
+		link := rpctest.NewLink(began, time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			reply, delay := f.firstFlight(to, request)
+			head, isHead := reply.(*wire.Head)
+			switch hidden := wire.IsHidden(to); {
+			case hidden && isHead:
+				head.Uplink.BytesPerSecond, delay = 6e6, 2*farTrip+10*hop
+			case hidden:
+				delay = 10 * farTrip
+			case isHead:
+				head.Uplink = wire.Uplink{BytesPerSecond: 6e6, Waiting: 1e6}
+			case rpc.Is[*wire.Guess](request):
+				return missing, 3 * farTrip
+			}
+			return reply, delay
+		})
+		q.Block = f.newest.Proof.Proposal.Block()
+		if got, err := client.Read(link, q); err != nil || !got.Fresh || link.Now().Sub(began) > 4*farTrip {
+			t.Errorf("with NoBytes %v it took %v, and fresh is %v: %v", q.NoBytes, link.Now().Sub(began), got.Fresh, err)
 		}
 	}
 }

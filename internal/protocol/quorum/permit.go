@@ -18,19 +18,19 @@ type author struct{ collection, writer proof.Key }
 func (w *write) author() author { return author{w.Collection, w.Writer.Key()} }
 
 func forbidden(err error) bool {
-	return errors.Is(err, wire.ErrForbidden) || errors.Is(err, wire.ErrUnregistered) || errors.Is(err, wire.ErrQuota)
+	return errors.Is(err, wire.ErrForbidden) || errors.Is(err, wire.ErrUnregistered) || errors.Is(err, wire.ErrQuota) || errors.Is(err, wire.ErrRetained)
 }
 
 func (w *write) wasOpenLately() bool { return w.route.openWithin(w.now(), w.genesis.Timing.Lease) }
 
 // askPermit returns once t members would allow the write. It does not ask a cohort
-// that was open lately, for a writer who has had a permit before.
+// that was open lately, for a writer who has had a permit before, unless the write erases.
 func (w *write) askPermit() error {
-	if _, ok := w.allowed.Get(w.author()); ok && w.wasOpenLately() {
+	if _, ok := w.allowed.Get(w.author()); ok && w.wasOpenLately() && w.Change.KeepFrom.IsZero() {
 		return nil
 	}
 	err := w.canvass(func(int) wire.Message { return w.mayWrite() })
-	if err == nil {
+	if err == nil && w.limitedBy.Len() <= w.genesis.Faults() {
 		w.allowed.Put(w.author(), struct{}{})
 	}
 	return err
@@ -38,6 +38,18 @@ func (w *write) askPermit() error {
 
 func (w *write) mayWrite() *wire.MayWrite {
 	return &wire.MayWrite{Bid: proof.Bid{Collection: w.Collection, Name: w.Name, Grant: w.Grant}, Change: new(w.Change)}
+}
+
+// awaitApproval asks the write's caller, once.
+func (w *write) awaitApproval() error {
+	if w.Approve == nil {
+		return nil
+	}
+	if !w.Approve() {
+		return errors.New("the caller has not approved the write")
+	}
+	w.Approve = nil
+	return w.link.Err()
 }
 
 // awaitOpen returns once t members say that the term is open, unless they have said so lately.
@@ -81,7 +93,9 @@ func (w *write) poll(question func(seat int) wire.Message, waiting bool) error {
 		case *wire.Staged:
 			standing = reply.Standing
 		case *wire.Permit:
-			standing = reply.Standing
+			if standing = reply.Standing; reply.Limited {
+				w.limitedBy.Add(seat)
+			}
 		}
 		if w.stands(seat, standing) {
 			open.Add(seat)

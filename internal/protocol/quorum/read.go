@@ -19,6 +19,9 @@ type Read = tally.Question
 // A Reading is a proven revision, with bytes that match it.
 type Reading struct {
 	tally.Result
+	// MayBeHidden means that a member says that an order hides the revision that was named. The log shows whether that is so.
+	MayBeHidden bool
+
 	read  *read  // which Repair goes on with
 	route *Route // that the result was judged by
 }
@@ -38,6 +41,7 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	if err == nil && reading.read.findsOrder() {
 		return Reading{}, ErrNoRevision
 	}
+	reading.MayBeHidden = err == nil && reading.read.toldOfHiding()
 	if errors.Is(err, ErrAbsent) && !q.Revision.After(floor) {
 		err = c.checkAbsence(link, q.Block, q.Revision, floor, err)
 	}
@@ -116,6 +120,7 @@ type read struct {
 	sources    []source
 	queries    []wire.Message // for heads alone, of this round
 	guesses    []guess
+	cold       bool      // its first flight asked for two copies
 	largest    uint32    // the size up to which it guesses at pieces
 	headsAt    time.Time // if set, a read that any holder will satisfy asks for the other heads only then
 	rounds     int       // that have ended
@@ -125,6 +130,7 @@ type read struct {
 	heard      int
 	trip       time.Duration // that of the last head, up to the t'th
 	quickest   time.Duration // that of the first
+	putOff     []rpc.Answer  // heads that are left to read-repair
 	pushes     int           // of read-repair, unanswered
 	handedOn   proof.Ref     // the last proof that it has sent to the members before concluding
 
@@ -132,7 +138,10 @@ type read struct {
 
 	atOnce   uint32        // the most bytes to ask of one member in one request
 	slowTrip time.Duration // a member whose round trip is longer is slow for this cohort
-	hot      int           // how many heads have named caches
+
+	caches  []*cache
+	named   map[proof.Key]int // how many of those each node has named
+	crowded int               // how many members have said that they are
 }
 
 func newRead(c call, q Read) *read { return &read{call: c, Read: q, tally: tally.New(c.genesis, q)} }
@@ -142,14 +151,18 @@ type source struct {
 	proof.Contact
 	flow.Peer
 	warned    bool       // that it is overloaded
+	unmet     bool       // it is behind NAT, and there was most likely no connection with it when it was asked
+	alive     bool       // it has answered some request of this round, if not its query
 	lead      bool       // no charter has seated it
 	addresses [][]string // at which it has been asked,
 	failures  int        // and how many of those have failed
 	query     *wire.Query
 	queryAt   time.Time
 	head      *wire.Head
+	headAt    time.Time
 	err       error          // of the query
 	claim     *claim         // that its head makes, if any
+	bluffs    bool           // it was asked for the proof of that claim, and sent none that is valid
 	sentCopy  bool           // in the first flight
 	logAt     time.Time      // when it was asked for the other side of a fork
 	logging   bool           // and it has yet to answer
@@ -163,13 +176,16 @@ func (s *source) waiting() bool { return s.query != nil && s.head == nil && s.er
 // gather runs one round: it ends when nothing worth waiting for is left.
 func (r *read) gather() {
 	r.sources, r.asked, r.heard = make([]source, 0, len(r.route.Addrs)), nil, 0
-	r.hot, r.queries, r.guesses, r.headsAt = 0, nil, nil, time.Time{}
+	r.queries, r.guesses, r.caches, r.named, r.headsAt = nil, nil, nil, nil, time.Time{}
+	r.crowded, r.putOff = 0, nil
+	r.recallAdvice()
 	r.tally.ForgetHeads()
 	r.forgetClaims()
 	for {
 		if r.asked != r.route {
 			r.enlist()
 		}
+		r.takeTips()
 		r.open()
 		for _, named := range r.takeLeads() {
 			for _, peer := range named {
@@ -193,6 +209,7 @@ func (r *read) gather() {
 		}
 	}
 	r.blameTheSlow()
+	r.keepAdvice()
 	r.rounds++
 }
 
@@ -243,7 +260,11 @@ func (r *read) source(id proof.Key) *source {
 
 func (r *read) take(a rpc.Answer) {
 	r.heedWarning(a)
-	if r.followed(a) || r.takeGuess(a) {
+	s := r.source(a.From.ID)
+	if s != nil && (a.Err == nil || errors.Is(a.Err, wire.ErrMissing)) {
+		s.alive = true
+	}
+	if r.takeCachesHead(a) || r.followed(a) || r.putsOff(a) || r.takeGuess(a) {
 		return
 	}
 	for f := range r.fetches {
@@ -251,15 +272,12 @@ func (r *read) take(a rpc.Answer) {
 			return
 		}
 	}
-	s := r.source(a.From.ID)
 	if s == nil {
 		return
 	}
 	switch a.Request.(type) {
 	case *wire.Query:
-		if s.head == nil && slices.Contains(r.queries, a.Request) {
-			r.takeHead(s, a)
-		} else if a.Request == s.proofQuery {
+		if s.head == nil && slices.Contains(r.queries, a.Request) || a.Request == s.proofQuery {
 			r.takeProofAlone(s, a)
 		}
 	case *wire.Publish:
@@ -286,7 +304,7 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 		s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.Silent = errors.Is(s.err, rpc.ErrUnreachable) })
 		return
 	}
-	if s.Contact = a.From; !a.Request.(*wire.Query).WithProof || s.head.Copy == nil {
+	if s.Contact, s.headAt = a.From, now; wire.ContentBytes(s.head) == 0 {
 		s.Peer = r.peers.Answered(s.ID, s.queryAt, now)
 	} else {
 		s.Peer = r.peers.Note(s.ID, func(p *flow.Peer) { p.HeardAt, p.Silent = s.queryAt, false })
@@ -299,26 +317,28 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 	if r.heard == 1 {
 		r.quickest = r.trip
 	}
-	if s.head.Hot() {
-		r.hot++
+	if isCrowded(s.head) {
+		r.crowded++
 	}
+	r.takeTip(tip{s.ID, s.head.Advice})
 	r.follow(s.Contact, s.head.Term)
 	if r.Have != nil && s.head.Revision == r.Have.Proof.Proposal.Revision && s.head.Revision.After(r.tally.Served().Revision()) {
 		_, _ = r.takeProof(s, &r.Have.Proof)
 	}
 }
 
-// takeProofAlone takes the answer to a source's proofQuery, whose head counts if it is the member's first.
+// takeProofAlone takes the answer to a query for no bytes, whose head counts if it is the member's first.
 func (r *read) takeProofAlone(s *source, a rpc.Answer) {
 	head, err := rpc.As[*wire.Head](a)
-	if err != nil {
-		return
-	}
-	if s.head == nil {
+	if s.head == nil && (err == nil || a.Request != s.proofQuery) {
 		r.takeHead(s, a)
 	}
-	if head.Copy != nil && head.Revision == s.head.Revision {
-		_, _ = r.takeProof(s, &head.Copy.Proof)
+	if err != nil || !a.Request.(*wire.Query).WithProof || s.claim == nil || head.Revision != s.head.Revision {
+		return
+	}
+	if s.bluffs = head.Copy == nil; !s.bluffs && !s.claim.proven() {
+		_, err := r.takeProof(s, &head.Copy.Proof)
+		s.bluffs = err != nil && !errors.Is(err, proof.ErrUnknownCouncil)
 	}
 }
 
@@ -335,7 +355,7 @@ func (r *read) takeCopy(s *source, head *wire.Head, c *wire.Copy, maxBytes uint3
 		return err
 	case c.HasBytes() && !r.tally.AddBytes(v.Ref(), c.Bytes):
 		return proof.ErrContent
-	case !c.HasBytes() && head.Held && !head.Hot() && maxBytes >= c.Proof.Proposal.Size:
+	case !c.HasBytes() && head.Held && !namesCaches(head) && maxBytes >= c.Proof.Proposal.Size:
 		return errWithheld
 	}
 	return nil
@@ -398,7 +418,7 @@ func (r *read) conclude() (_ Reading, final bool, err error) {
 		} else if r.peeked != nil && r.peeked.Proof.Proposal.Content == result.Proof().Proposal.Content {
 			result.Bytes = r.peeked.Bytes
 		}
-		return Reading{result, r, r.route}, true, nil
+		return Reading{Result: result, read: r, route: r.route}, true, nil
 	case result.Outcome == tally.Absent && r.Revision.IsZero():
 		final, err = true, ErrAbsent
 	case result.Outcome == tally.Absent:
@@ -453,9 +473,15 @@ func (r *read) overloaded() bool {
 }
 
 func (r *read) doubt() string {
+	lacksBytes := r.tally.Best().Revision().After(r.tally.Served().Revision())
+	for f := range r.fetches {
+		if r.link.Err() != nil && f.Waiting() && (lacksBytes || r.heard >= r.genesis.Threshold) {
+			return "the call ended while the block was still being fetched"
+		}
+	}
 	ch := &r.route.Charter
 	switch {
-	case r.tally.Best().Revision().After(r.tally.Served().Revision()):
+	case lacksBytes:
 		return fmt.Sprintf("revision %v is proven, but nobody serves its bytes", r.tally.Best().Revision())
 	case r.overloaded():
 		return "the cohort is overloaded"

@@ -25,7 +25,7 @@ func (g Reading) Unfinished() bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(g.read.claims, func(c *claim) bool { return c.copy != nil && c.copy.Waiting() && c.needsCopy() })
+	return len(g.read.putOff) > 0 || slices.ContainsFunc(g.read.claims, func(c *claim) bool { return c.copy != nil && c.copy.Waiting() && c.needsCopy() })
 }
 
 // Repair hears out the members that the read did not wait for, and pushes the
@@ -40,6 +40,10 @@ func (g Reading) Repair() {
 	for _, v := range proven {
 		r.tally.AddProof(v)
 	}
+	for _, a := range r.putOff {
+		r.take(a)
+	}
+	r.putOff = nil
 	for i := range r.sources {
 		if s := &r.sources[i]; s.waiting() && s.Silent && r.due(s) {
 			r.peers.Note(s.ID, func(p *flow.Peer) { p.TendedAt = r.askedAt })

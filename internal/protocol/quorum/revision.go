@@ -56,6 +56,16 @@ func (r *read) findsOrder() bool {
 	return false
 }
 
+// toldOfHiding reports whether anyone who has answered says that an order hides the named revision.
+func (r *read) toldOfHiding() bool {
+	for i := range r.sources {
+		if head := r.sources[i].head; head != nil && head.Hidden {
+			return true
+		}
+	}
+	return false
+}
+
 // holders counts the members that say that they have the named revision.
 func (r *read) holders() (n int) {
 	for i := range r.sources {

@@ -71,7 +71,9 @@ func (w *write) roundOf(t int, request func(seat int) wire.Message, count func(s
 		}
 		// With t heard from and no decision, an attempt that waits for the silent
 		// would be slower than a new one. And the parked have no request that would time out.
-		w.trip = w.link.Now().Sub(start)
+		if w.trip = w.link.Now().Sub(start); w.earlyTrip > 0 && rpc.Is[*wire.Propose](a.Request) {
+			w.trip = min(w.trip, w.earlyTrip)
+		}
 		if favourable+refusals.spoken >= w.genesis.Threshold || favourable+waiting < t || waiting == len(parked) {
 			until = w.link.Now().Add(max(2*w.trip, w.leastPatience()))
 			if !refusals.contested(w) {
@@ -145,6 +147,7 @@ type refusals struct {
 
 func (rs *refusals) add(w *write, a rpc.Answer) {
 	if errors.Is(a.Err, rpc.ErrUnreachable) {
+		w.absences.note(a.From.ID)
 		return
 	}
 	rs.spoken++

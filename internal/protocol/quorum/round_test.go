@@ -247,7 +247,7 @@ func TestLiarsThatNeverFinishGatheringCannotKeepAWriteFromTryingAgain(t *testing
 			switch request.(type) {
 			case *wire.Propose:
 				respond(wire.Fail(wire.ErrMissing))
-			case *wire.Supply:
+			case *wire.Supply, *wire.Deliver:
 			case *wire.Gather:
 				c.after(100*time.Millisecond, func() { respond(new(wire.Staged)) })
 			case *wire.Draft:
@@ -470,7 +470,7 @@ func TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasRefusedOnce(t *testing.T)
 			}
 			for _, liar := range []int{5, 6} {
 				c.fronts[c.id(liar)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
-					if !rpc.Is[*wire.Supply](request) && !rpc.Is[*wire.Gather](request) {
+					if !movesPieces(request) {
 						respond(honest())
 					}
 				}
@@ -507,7 +507,7 @@ func TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasDroppedOutOf(t *testing.T
 			}
 			for _, liar := range []int{5, 6} {
 				cohort.fronts[cohort.id(liar)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {
-					if !rpc.Is[*wire.Supply](request) && !rpc.Is[*wire.Gather](request) {
+					if !movesPieces(request) {
 						respond(honest())
 					}
 				}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/gather"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -37,6 +37,7 @@ type search struct {
 	best   *Route
 	seated []*Route          // all that have been best
 	leads  [][]proof.Contact // who each guide says the members are, for the caller to take
+	tips   []tip             // and what each advises
 
 	queue     []proof.Contact // the guides that have yet to be asked
 	silent    []proof.Contact // and those that have been passed over
@@ -171,7 +172,7 @@ func (s *search) pursue(unheard bool) (wake time.Time) {
 	}
 	for _, p := range s.places {
 		if until := p.askedAt.Add(s.peers.Patience(flow.Peer{})); p.promised > s.best.Charter.Term && until.After(s.link.Now()) {
-			wake = fetch.Sooner(wake, until)
+			wake = gather.Sooner(wake, until)
 		}
 	}
 	return wake
@@ -188,7 +189,7 @@ func (s *search) disputedUntil() (until time.Time) {
 		patience := s.peers.Patience(s.peers.Get(p.ID))
 		end := p.askedAt.Add(min(patience, cmp.Or(s.disputeLimit, patience)))
 		if p.waiting && end.After(s.link.Now()) && s.best.Charter.Seat(p.ID) >= 0 && slices.ContainsFunc(s.places, elsewhere) && !s.hasFound(p.ID) {
-			until = fetch.Sooner(until, end)
+			until = gather.Sooner(until, end)
 		}
 	}
 	return until
@@ -207,7 +208,7 @@ func (s *search) run() (*Route, error) {
 		}
 		wake := s.disputedUntil()
 		if !s.settled() {
-			wake = fetch.Sooner(wake, s.widen())
+			wake = gather.Sooner(wake, s.widen())
 		}
 		if wake.IsZero() {
 			break
@@ -255,6 +256,9 @@ func (s *search) take(a rpc.Answer) bool {
 	if (from.guide || s.wouldKnow(from.ID)) && !slices.Contains(s.voters, from.ID) && len(members) > 0 {
 		s.voters, from.named = append(s.voters, from.ID), members[:min(len(members), s.genesis.CohortSize)]
 		s.follow(from.named, term)
+		if located.Advice.Size > 0 || len(located.Advice.Holders) > 0 {
+			s.tips = append(s.tips, tip{from.ID, located.Advice})
+		}
 	}
 	if s.best != noRoute {
 		s.weighAddresses()

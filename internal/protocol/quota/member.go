@@ -83,7 +83,7 @@ func (tr *Tracker) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, chan
 func (tr *Tracker) room(s *store.Store, seat proof.Prefix, collection proof.Key, size, quota int64, spent bool) error {
 	held, limit := s.CollectionWeight(collection), cohortLimit(quota, seat)
 	if spent || held+size > quota {
-		return fmt.Errorf("%w: its %s, old revisions and unfinished writes included, leave no room for this; to free some, delete a block and then prune it",
+		return fmt.Errorf("%w: its %s, old revisions and unfinished writes included, leave no room for this; to free some, delete or prune something, and run gc after the retention",
 			wire.ErrQuota, humanize.Bytes(uint64(quota)))
 	}
 	if held+size <= limit {

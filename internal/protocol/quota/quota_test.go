@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -46,6 +47,7 @@ func count(cohorts, blocks int, liars float64, lie int64) float64 {
 }
 
 func TestCensusIsCloseAtEverySizeWhateverATenthOfThePeersSay(t *testing.T) {
+	slow.EvenIfShort(t)
 	for _, cohorts := range []int{16, 1 << 10, 1 << 16} {
 		for _, blocks := range []int{100, 100_000} {
 			honest, inflated, hidden := count(cohorts, blocks, 0, 0), count(cohorts, blocks, 0.1, math.MaxInt64), count(cohorts, blocks, 0.1, 0)
@@ -359,6 +361,7 @@ func TestProposalsThatHaveExpiredCountUntilTheyArePruned(t *testing.T) {
 
 // A writer with a grant has left so many half-voted changes on a block that no more pass. The owner must still get rid of it.
 func TestAnOwnerWhoseTriesAreUsedUpCanDeleteAndPruneAfterAWait(t *testing.T) {
+	slow.EvenIfShort(t)
 	const size = 5000
 	for name, change := range map[string]proof.Change{
 		"delete": {Deleted: true},

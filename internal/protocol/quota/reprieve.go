@@ -25,10 +25,10 @@ type reprieve struct {
 	held      int64 // the least that the collection has weighed since
 }
 
-// mayBeReprieved reports whether a change is the owner's own tombstone or order to prune.
+// mayBeReprieved reports whether a change is a tombstone or an order, from a key that may prune.
 func mayBeReprieved(s *store.Store, bid *proof.Bid, change *proof.Change) bool {
 	top, err := s.Top(bid.Block())
-	return err == nil && bid.Grant == nil && (change.Deleted || !change.KeepFrom.IsZero() && change.Size <= top.Newest.Size)
+	return err == nil && bid.Grant.Allows(proof.MayPrune) && (change.Deleted || change.Cancels || change.IsOrder() && change.Size <= top.Newest.Size)
 }
 
 // isTry reports whether a bid can only have come from its writer. Anybody can ask for a permit, or send again what the member has seen.

@@ -273,7 +273,7 @@ func (r *Repairer) inTurn() (seats []seat) {
 			}
 		}
 	}
-	r.shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	shuffle(r, seats)
 	slices.SortStableFunc(seats, func(a, b seat) int {
 		return cmp.Compare(r.auditor.lastTurn(a.member.ID), r.auditor.lastTurn(b.member.ID))
 	})

@@ -32,7 +32,7 @@ func (r *Repairer) Bridge(link rpc.Link) (time.Duration, error) {
 	}
 	// A forged epoch has no bridge, and stays wanted. It must not always take a genuine one's place.
 	hashes, request := slices.SortedFunc(maps.Keys(wanted), proof.Hash.Compare), new(wire.FetchBridges)
-	r.shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
+	shuffle(r, hashes)
 	for _, hash := range hashes[:min(len(hashes), wire.MaxBridges)] {
 		request.Epochs = append(request.Epochs, wanted[hash].Number)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -238,6 +239,7 @@ func upgrade(w *world, peers []*peer) []*peer {
 }
 
 func TestTheLossOfWhatAnEarlierReleaseSavedIsNotHidden(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Run("it was lost already, and all members are replaced twice", func(t *testing.T) {
 		w, peers := newWorld(t)
 		r := w.commit("atlas", 1, 100).unsaved()
@@ -323,6 +325,7 @@ func listMissing(p *peer) map[findings.Kind]int {
 
 // The stewards are down, so nothing makes way in the book.
 func TestAMemberNamesEveryMissingRevisionAcrossARestartUntilItIsBack(t *testing.T) {
+	slow.EvenIfShort(t)
 	w, peers := newWorld(t)
 	p, lost, withheld := peers[0], w.fill("lost", wire.MaxMissing+50, 1), w.fill("withheld", 2*findings.MaxUnbacked, 1)
 	for i := range withheld {

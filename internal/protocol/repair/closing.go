@@ -73,19 +73,19 @@ func (r *Repairer) borrowStamps(link rpc.Link, late []proof.Ref) (hopeless []pro
 		elsewhere := func(ref proof.Ref) bool { return !route.Charter.Prefix.Contains(ref.Block) }
 		for refs := range slices.Chunk(slices.DeleteFunc(slices.Clone(late), elsewhere), wire.MaxProofs) {
 			members, answered := r.others(route), 1
-			r.shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+			shuffle(r, members)
 			for _, member := range members {
 				if len(refs) == 0 || silent[member.ID] {
 					continue
 				}
 				err := r.borrowFrom(link, member, refs)
+				if refs = r.stillUnstamped(refs); err == nil && len(refs) > 0 {
+					err = r.askIfErased(link, member, refs)
+					refs = r.stillUnstamped(refs)
+				}
 				if silent[member.ID] = err != nil; err == nil {
 					answered++
 				}
-				refs = slices.DeleteFunc(slices.Clone(refs), func(ref proof.Ref) bool {
-					e, err := r.cfg.Store.Entry(ref)
-					return err != nil || e.Stamped
-				})
 			}
 			if answered >= r.genesis.Threshold {
 				hopeless = append(hopeless, refs...)
@@ -93,6 +93,22 @@ func (r *Repairer) borrowStamps(link rpc.Link, late []proof.Ref) (hopeless []pro
 		}
 	}
 	return hopeless
+}
+
+func (r *Repairer) stillUnstamped(refs []proof.Ref) []proof.Ref {
+	return slices.DeleteFunc(slices.Clone(refs), func(ref proof.Ref) bool {
+		e, err := r.cfg.Store.Entry(ref)
+		return err != nil || e.Stamped
+	})
+}
+
+// askIfErased fetches the orders that would explain why a member has no stamp for some proofs.
+func (r *Repairer) askIfErased(link rpc.Link, member proof.Contact, refs []proof.Ref) error {
+	var blocks []proof.BlockID
+	for _, ref := range refs {
+		blocks = append(blocks, ref.Block)
+	}
+	return r.fetchOrders(link, member, slices.Compact(blocks))
 }
 
 func (r *Repairer) borrowFrom(link rpc.Link, member proof.Contact, refs []proof.Ref) error {

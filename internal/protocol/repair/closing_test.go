@@ -121,3 +121,14 @@ func TestAnUnstampedProofKeepsItsChanceThroughALongOutageOfTheStewards(t *testin
 		t.Errorf("it is %v, with the findings %v", v.Verdict(), found(findings.Unanchored, peers...))
 	}
 }
+
+func TestAMemberThatWasAwayDoesNotCallUnanchoredWhatTheOthersHaveErased(t *testing.T) {
+	w, peers := newClosingWorld(t)
+	sleeper, erased := peers[0], w.commit("atlas", 1, 100, peers...)
+	w.closeOldTerms(peers...)
+	w.prune("atlas", 1, peers[1:]...)
+	sleeper.step(stamp)
+	if list := found(findings.Unanchored, peers...); len(list) > 0 || !must(sleeper.store.Pruned(erased.ref())) {
+		t.Errorf("it has kept the revision, or reported %v", list)
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/gather"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -96,7 +96,7 @@ func surveyOfBytes(page []store.Entry) *wire.Survey {
 // survey asks the members what they have, and queues the page by their answers.
 func (d *download) survey(route *wire.Route, page []store.Entry) {
 	members := d.r.others(route)
-	d.r.shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	shuffle(d.r, members)
 	for i, e := range page {
 		d.queue = append(d.queue, &want{Entry: e, index: i})
 	}
@@ -169,9 +169,9 @@ func (d *download) advance() (wake time.Time) {
 	d.running = slices.DeleteFunc(d.running, func(p *part) bool { return !p.pursue(&wake) })
 	for len(d.queue) > 0 && d.hasRoom(&wake) {
 		if now := d.link.Now(); now.Before(d.restUntil) {
-			return fetch.Sooner(wake, d.restUntil)
+			return gather.Sooner(wake, d.restUntil)
 		} else if now.Before(d.askAt) && len(d.running) > 0 {
-			return fetch.Sooner(wake, d.askAt)
+			return gather.Sooner(wake, d.askAt)
 		}
 		if p := d.nextPart(); p != nil && p.pursue(&wake) {
 			d.running = append(d.running, p)
@@ -191,7 +191,7 @@ func (d *download) hasRoom(wake *time.Time) bool {
 	}
 	for _, p := range d.running {
 		if due := p.asked.Add(overdue); due.After(d.link.Now()) {
-			room, *wake = room-1, fetch.Sooner(*wake, due)
+			room, *wake = room-1, gather.Sooner(*wake, due)
 		} else if p.from.overdue {
 			room-- // only one is excused for each holder, since the cause may be our own line
 		} else {
@@ -224,7 +224,7 @@ func (d *download) nextPart() *part {
 			p.wants, p.bytes = append(p.wants, d.queue[0]), p.bytes+int(d.queue[0].Size)
 		}
 	}
-	p.fetch = fetch.New(d.link, d.r.health, p, 0)
+	p.fetch = gather.New(d.link, d.r.health, p, 0)
 	p.addSources()
 	return p
 }
@@ -252,10 +252,10 @@ func (d *download) sync() error {
 	return d.r.cfg.Store.Sync()
 }
 
-// A part is what one request brings. It is a [fetch.Job].
+// A part is what one request brings. It is a [gather.Job].
 type part struct {
 	*download
-	fetch *fetch.Fetch
+	fetch *gather.Parts
 	wants []*want // that it has yet to get; only one, if that comes in pieces
 	piece int
 	bytes int
@@ -277,14 +277,14 @@ func (p *part) fits(w *want) bool {
 // revision stays with one holder while that is quick, since each must read all of it to serve a piece.
 func (p *part) addSources() {
 	w := p.wants[0]
-	role := func(h *holder) fetch.Role {
+	role := func(h *holder) gather.Role {
 		switch {
 		case !h.claims(w):
-			return fetch.Reserve
+			return gather.Reserve
 		case h.overdue, p.r.health.Get(h.ID).ShunnedUntil.After(p.asked):
-			return fetch.Doubtful
+			return gather.Doubtful
 		}
-		return fetch.Preferred
+		return gather.Preferred
 	}
 	waited := func(h *holder) time.Duration {
 		if h == w.from {
@@ -299,7 +299,7 @@ func (p *part) addSources() {
 		return cmp.Or(cmp.Compare(role(a), role(b)), cmp.Compare(waited(a), waited(b)))
 	})
 	for _, h := range holders {
-		p.fetch.Add(fetch.Source{Contact: h.Contact, Role: role(h), Trip: patience})
+		p.fetch.Add(gather.Source{Contact: h.Contact, Role: role(h), Trip: patience})
 	}
 	if len(holders) > 0 {
 		p.from, w.from, p.expected = holders[0], holders[0], holders[0].took
@@ -313,11 +313,11 @@ func (p *part) pursue(wake *time.Time) bool {
 	if next.IsZero() && !p.fetch.Done() && len(p.queue) > 0 && p.queue[0] == p.wants[0] {
 		p.queue = p.queue[1:] // its other pieces are left to the next sweep
 	}
-	*wake = fetch.Sooner(*wake, next)
+	*wake = gather.Sooner(*wake, next)
 	return !next.IsZero()
 }
 
-// Request implements [fetch.Job].
+// Request implements [gather.Job].
 func (p *part) Request(int) (wire.Message, int) {
 	if w := p.wants[0]; w.pieces != nil {
 		return &wire.CopyPiece{Ref: w.Ref, Index: p.piece}, p.bytes
@@ -329,7 +329,7 @@ func (p *part) Request(int) (wire.Message, int) {
 	return m, p.bytes
 }
 
-// Accept implements [fetch.Job].
+// Accept implements [gather.Job].
 func (p *part) Accept(_ int, a rpc.Answer) (err error) {
 	h := p.holder(a.From.ID)
 	if m, ok := a.Request.(*wire.FetchBlocks); ok {
@@ -352,7 +352,7 @@ func (p *part) Accept(_ int, a rpc.Answer) (err error) {
 			h.faulty = true
 			p.r.health.Shun(h.ID, now)
 		}
-		return fetch.ErrSpent
+		return gather.ErrSpent
 	case errors.Is(err, wire.ErrBusy):
 		h.refused = true
 	case err != nil:

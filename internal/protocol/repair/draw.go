@@ -29,7 +29,7 @@ func (r *Repairer) randomEntry(prefix proof.Prefix) (e store.Entry, found bool, 
 	if err != nil || len(entries) == 0 {
 		return e, false, err
 	}
-	r.shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+	shuffle(r, entries)
 
 	var first []store.Entry
 	if block := entries[0].Block; r.randomBelow(2) == 0 {

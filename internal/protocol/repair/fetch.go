@@ -50,6 +50,7 @@ type sweep struct {
 	running bool
 	ended   time.Time
 	pause   time.Duration
+	heldAt  time.Time // since when its seat has been bare, if it is
 
 	triesClaims bool      // this sweep does, should the store be full
 	triedClaims time.Time // when the last such sweep ended
@@ -100,7 +101,8 @@ func (r *Repairer) mostUrgentSweep() (best *sweep, wait time.Duration, err error
 	sweeps, stuck, overflow := make(map[proof.Prefix]*sweep), 0, false
 	for _, route := range r.cfg.Seats.Routes() {
 		prefix := route.Charter.Prefix
-		if r.cfg.Bare(prefix, r.cfg.Self) {
+		bare := r.cfg.Bare(prefix, r.cfg.Self)
+		if r.holdSweep(prefix, bare); bare && r.fetcher.sweeps[prefix] == nil {
 			continue
 		}
 		first, err := r.cfg.Store.Wanted(before(prefix), 1)
@@ -113,6 +115,9 @@ func (r *Repairer) mostUrgentSweep() (best *sweep, wait time.Duration, err error
 		s := cmp.Or(r.fetcher.sweeps[prefix], &sweep{pause: firstPause, turn: r.fetcher.rounds})
 		s.route, sweeps[prefix], stuck = route, s, stuck+s.stuck
 		overflow = overflow || s.overflows || s.overflowed
+		if bare {
+			continue
+		}
 		if s.alarms != r.fetchAlarm.rings.Load() {
 			s.pause = firstPause
 		}
@@ -128,6 +133,24 @@ func (r *Repairer) mostUrgentSweep() (best *sweep, wait time.Duration, err error
 		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Loss})
 	}
 	return best, wait, nil
+}
+
+// holdSweep has a sweep stand still while its seat is bare, and ends it if that lasts. Every seat passes for bare at the start
+// of a term. If its sweep lost its place and its waits each time, frequent terms would keep a loss from ever being reported.
+func (r *Repairer) holdSweep(prefix proof.Prefix, bare bool) {
+	f, now := &r.fetcher, r.cfg.Now()
+	switch s := f.sweeps[prefix]; {
+	case s == nil:
+	case s.heldAt.IsZero():
+		if bare {
+			s.heldAt = now
+		}
+	case now.Sub(s.heldAt) > r.genesis.Timing.Handover.Std():
+		delete(f.sweeps, prefix)
+	case !bare:
+		f.discount(prefix, now.Sub(s.heldAt))
+		s.heldAt = time.Time{}
+	}
 }
 
 func (f *fetcher) prefers(s, other *sweep) bool {

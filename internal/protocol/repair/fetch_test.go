@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -58,6 +59,7 @@ func TestEachLostByteIsMovedOnceAndTheLoadIsSpread(t *testing.T) {
 }
 
 func TestDeadAndLyingSourcesCostOneTimeoutInAll(t *testing.T) {
+	slow.EvenIfShort(t)
 	w, peers := newWorld(t)
 	revisions := w.fill("block", 1100, 16, peers[1:]...)
 	peers[0].give(withoutBytes(revisions...)...)

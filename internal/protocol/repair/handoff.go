@@ -24,17 +24,19 @@ type handoff struct {
 	link  rpc.Link
 	route *wire.Route
 	page  []store.Entry
-	ripe  bool // the grace period is over
-	late  bool // so is the time that a handover takes
-	// Nothing goes unless each of the awaited members has answered for it. The t who give receipts may all be lying.
-	awaited []proof.Key
-	patient bool // the wait for the cohort as a whole goes on, so all are awaited
+	grace *grace
 
-	asked   []proof.Contact // the members that are surveyed
-	members []surveyed      // those that answered under route's term
-	takers  []*taker        // those that have been offered something
-	orders  []store.Entry   // that have just been fetched, and have pruned a part of the page
-	rest    time.Duration   // that the pacer wants after checking their receipts
+	ripe    bool // the grace period is over
+	late    bool // so is the time that a handover takes
+	pressed bool // the holder is leaving, or needs room
+
+	asked   []proof.Contact           // the members that are surveyed
+	silent  map[proof.Key]int         // how many surveys in a row each has let time out
+	members []surveyed                // those that answered under route's term
+	takers  []*taker                  // those that have been offered something
+	orders  []store.Entry             // that have just been fetched, and have pruned a part of the page
+	missed  map[proof.Ref][]chanceKey // in this round
+	rest    time.Duration             // that the pacer wants after checking their receipts
 
 	unstored bool // a member has given the proof of a stray proposal, and the store has not taken it
 }
@@ -62,7 +64,9 @@ func (h *handoff) ask(m *wire.Survey) []surveyed { return h.askOf(h.asked, m) }
 
 func (h *handoff) askOf(everyone []proof.Contact, m *wire.Survey) (members []surveyed) {
 	for a := range poll(h.link, everyone, m, len(everyone), callTimeout) {
-		h.r.releaser.silent[a.From.ID] = errors.Is(a.Err, rpc.ErrUnreachable)
+		if h.silent[a.From.ID]++; !errors.Is(a.Err, rpc.ErrUnreachable) {
+			delete(h.silent, a.From.ID)
+		}
 		s, err := rpc.As[*wire.Surveyed](a)
 		if err == nil && s.Term == h.route.Charter.Term && len(s.Custody) == len(m.Holdings) {
 			members = append(members, surveyed{a.From, s})
@@ -167,15 +171,6 @@ func (h *handoff) allSay(members []surveyed, i int, answers ...wire.Custody) boo
 		!slices.ContainsFunc(members, func(m surveyed) bool { return !slices.Contains(answers, m.Custody[i]) })
 }
 
-// awaitedSay reports whether every awaited member, open or not, gave one of some answers for the i'th holding of a survey.
-func (h *handoff) awaitedSay(members []surveyed, i int, answers ...wire.Custody) bool {
-	return h.allAwaited(func(id proof.Key) bool { return says(members, id, i, answers...) })
-}
-
-func (h *handoff) allAwaited(answered func(proof.Key) bool) bool {
-	return !slices.ContainsFunc(h.awaited, func(id proof.Key) bool { return !answered(id) })
-}
-
 // says reports whether one member gave one of some answers for the i'th holding of a survey.
 func says(members []surveyed, id proof.Key, i int, answers ...wire.Custody) bool {
 	return slices.ContainsFunc(members, func(m surveyed) bool { return m.ID == id && slices.Contains(answers, m.Custody[i]) })
@@ -191,27 +186,40 @@ func (h *handoff) covered() bool {
 	return true
 }
 
-// challenge returns the revisions that may be dropped. What a survey says is
-// only a claim: it chooses which are worth asking for receipts, or for orders to prune.
-func (h *handoff) challenge() (safe []proof.Ref) {
-	if !h.ripe {
-		return nil
-	}
-	t := h.r.genesis.Threshold
-	m := &wire.Challenge{Nonce: h.r.randomHash()}
-	var pruned []store.Entry
-	var places []int // in the page, of the challenge's holdings
-	for i, e := range h.page {
-		if h.count(i, wire.Has) >= t && h.awaitedSay(h.members, i, wire.Has, wire.Pruned) {
-			m.Holdings, places = append(m.Holdings, holding(e)), append(places, i)
-		} else if h.count(i, wire.Pruned) >= t {
-			pruned = append(pruned, e)
+// obeyOrders fetches the orders that members say have pruned some of the page. An order proves itself, so it
+// takes only one member's word, and no grace: what an owner has erased must not stay with a former holder.
+func (h *handoff) obeyOrders() {
+	for _, member := range h.members {
+		var pruned []store.Entry
+		for i, e := range h.page {
+			if member.Custody[i] == wire.Pruned && h.r.hasProof(e.Ref) {
+				pruned = append(pruned, e)
+			}
+		}
+		for entries := range slices.Chunk(pruned, wire.MaxProofs) {
+			var blocks []proof.BlockID
+			for _, e := range entries {
+				blocks = append(blocks, e.Block)
+			}
+			err := h.r.fetchOrders(h.link, member.Contact, slices.Compact(blocks))
+			if h.noteOrders(entries); err != nil || h.r.hasProof(entries[0].Ref) {
+				break // the next member may have them
+			}
 		}
 	}
-	for entries := range slices.Chunk(pruned, wire.MaxProofs) {
-		h.fetchOrders(entries)
+}
+
+// challenge returns the revisions that may be dropped. What a survey says is
+// only a claim: it chooses which are worth asking for receipts.
+func (h *handoff) challenge() (safe []proof.Ref) {
+	m := &wire.Challenge{Nonce: h.r.randomHash()}
+	var places []int // in the page, of the challenge's holdings
+	for i, e := range h.page {
+		claims := func(id proof.Key) bool { return says(h.members, id, i, wire.Has, wire.Pruned) }
+		if h.mayGo(holding(e), h.count(i, wire.Has), claims) {
+			m.Holdings, places = append(m.Holdings, holding(e)), append(places, i)
+		}
 	}
-	h.noteOrders(pruned)
 	if len(m.Holdings) == 0 {
 		return nil
 	}
@@ -221,7 +229,7 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 		proved, open := h.goodReceipts(m, i, given)
 		// An honest member's claim may rest on bytes that have rotted, or are not on its disk yet.
 		answered := func(id proof.Key) bool { return proved[id] || says(h.members, id, places[i], wire.Pruned) }
-		if open >= t && h.allAwaited(answered) {
+		if h.mayGo(asked, open, answered) {
 			safe = append(safe, asked.Ref)
 		}
 	}
@@ -246,6 +254,7 @@ func (h *handoff) receipts(m *wire.Challenge) (given map[proof.Key]*wire.Receipt
 }
 
 // noteOrders lists the orders that have just pruned some entries. One with bytes here is left to be a stray like any other.
+// An order takes over the chances of what it has pruned, or a block that is often pruned would never go.
 func (h *handoff) noteOrders(entries []store.Entry) {
 	for _, e := range entries {
 		order, err := h.r.cfg.Store.Order(e.Block)
@@ -255,6 +264,11 @@ func (h *handoff) noteOrders(entries []store.Entry) {
 		stored, err := h.r.cfg.Store.Entry(order.Proposal.Ref())
 		if err == nil && (!stored.Held || stored.Size == 0) && !slices.Contains(h.orders, stored) {
 			h.orders = append(h.orders, stored)
+			for _, m := range h.route.Charter.Members {
+				if n := h.grace.chances[chanceOf(holding(e), m.ID)]; n > 0 {
+					h.grace.chances[chanceOf(holding(stored), m.ID)] = n
+				}
+			}
 		}
 	}
 }
@@ -262,7 +276,7 @@ func (h *handoff) noteOrders(entries []store.Entry) {
 // challengeOrders returns the orders just fetched that the cohort has too. They cannot wait for the next sweep, by when each may have
 // given way to another. That can happen even between two questions, so a member that gives no receipt may say that it has pruned the order.
 func (h *handoff) challengeOrders() (safe []proof.Ref) {
-	if len(h.orders) == 0 {
+	if !h.ripe || len(h.orders) == 0 {
 		return nil
 	}
 	m := &wire.Challenge{Nonce: h.r.randomHash()}
@@ -275,25 +289,27 @@ func (h *handoff) challengeOrders() (safe []proof.Ref) {
 		proved, open := h.goodReceipts(m, i, given)
 		others := slices.DeleteFunc(slices.Clone(members), func(s surveyed) bool { return proved[s.ID] })
 		answered := func(id proof.Key) bool { return proved[id] || says(others, id, i, wire.Pruned) }
-		if open+count(others, i, wire.Pruned) >= h.r.genesis.Threshold && h.allAwaited(answered) {
+		if h.mayGo(holding(e), open+count(others, i, wire.Pruned), answered) {
 			safe = append(safe, e.Ref)
 		}
 	}
 	return safe
 }
 
-// turnedAway returns the bare proofs that t open members have just taken, and still lack after all the waiting.
+// turnedAway returns the bare proofs that t open members have just taken, and still lack, as in maxChances sweeps before.
 // They take those for [Repairer.belated], and so no receipt will ever come.
 func (h *handoff) turnedAway() (refs []proof.Ref) {
 	for i, e := range h.page {
-		if !h.ripe || h.patient || e.Held {
+		if !h.ripe || e.Held {
 			continue
 		}
 		took := h.whoTook(e.Ref)
 		answered := func(id proof.Key) bool {
 			return says(took, id, i, wire.Lacks) || says(h.members, id, i, wire.Has, wire.Pruned)
 		}
-		if count(took, i, wire.Lacks) >= h.r.genesis.Threshold && h.allAwaited(answered) {
+		open := count(took, i, wire.Lacks)
+		hopeless := open >= h.r.genesis.Threshold && h.miss(holding(e), proof.Key{}) // a miss of the whole cohort's
+		if h.mayGo(holding(e), open, answered) && hopeless {
 			refs = append(refs, e.Ref)
 		}
 	}
@@ -319,29 +335,16 @@ func (h *handoff) fetchAside() {
 	}
 }
 
-// fetchOrders asks each member in turn for the orders to prune some entries.
-func (h *handoff) fetchOrders(entries []store.Entry) {
-	for _, member := range h.members {
-		var blocks []proof.BlockID
-		for _, e := range entries {
-			if _, err := h.r.cfg.Store.Entry(e.Ref); err == nil && !slices.Contains(blocks, e.Block) {
-				blocks = append(blocks, e.Block)
-			}
-		}
-		if len(blocks) == 0 {
-			return
-		}
-		_ = h.r.fetchOrders(h.link, member.Contact, blocks) // the next may have them
-	}
-}
-
 // fetchOrders asks a peer for the orders to prune some blocks. An order is a
 // revision, and so is judged by the one rule. The store then drops what it prunes.
 func (r *Repairer) fetchOrders(link rpc.Link, from proof.Contact, blocks []proof.BlockID) error {
 	orders, err := rpc.Call[*wire.Proofs](link, from, &wire.FetchOrders{Blocks: blocks}, callTimeout)
 	for i := 0; err == nil && i < len(orders.Proofs); i++ {
 		if p := &orders.Proofs[i]; slices.Contains(blocks, p.Proposal.Block()) {
-			_, err = r.accept(p, nil, false)
+			var added store.Added
+			if added, err = r.accept(p, nil, false); added.New && added.Held {
+				_ = r.cfg.Store.Sync() // it is a whole copy, as a tombstone's proof is; our own disk is no fault of the peer's
+			}
 			r.Blame(from.ID, p.Proposal.Ref(), err)
 		}
 	}

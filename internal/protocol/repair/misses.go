@@ -64,12 +64,19 @@ func (r *Repairer) noteMissed(s *sweep, ref proof.Ref, e excuse) (lost bool) {
 func (r *Repairer) noteWorked() {
 	f, now := &r.fetcher, r.cfg.Now()
 	if took := now.Sub(f.worked); took > longestRound {
-		for ref, m := range f.misses {
-			m.last = m.last.Add(took)
+		f.discount(proof.Prefix{}, took)
+	}
+	f.worked = now
+}
+
+// discount keeps some time that has just passed from counting for the misses under a prefix.
+func (f *fetcher) discount(under proof.Prefix, idle time.Duration) {
+	for ref, m := range f.misses {
+		if under.Contains(ref.Block) {
+			m.last = m.last.Add(idle)
 			f.misses[ref] = m
 		}
 	}
-	f.worked = now
 }
 
 // A roundLink notes that a round is running whenever a wait ends. Liars can make a round last for hours, but no one wait.
@@ -183,3 +190,6 @@ func (r *Repairer) saveMisses() {
 		r.cfg.Log.Debug("the waits for missing bytes are not saved", "err", err)
 	}
 }
+
+// longestRound is far more than a page takes on a slow line. A round that takes longer has stood still.
+const longestRound = time.Hour

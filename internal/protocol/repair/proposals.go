@@ -11,20 +11,20 @@ import (
 
 // settleProposals asks the cohort about the stray proposals, for which this peer has voted and never seen a proof.
 // One that was saved all the same may have its last bytes here. So its proof is adopted, which makes it a stray like any other.
-// It returns those of which t open members say that they have no proof.
-func (h *handoff) settleProposals() (unproven []proof.Ref, adopted bool, err error) {
+// It returns those that may go, since the members say that they have no proof.
+func (h *handoff) settleProposals() (unproven []proof.Ref, err error) {
 	for after := (proof.Ref{}); ; {
 		var m *wire.Survey
 		if m, err = h.nextProposals(after); err != nil || len(m.Holdings) == 0 {
-			return unproven, adopted, err
+			return unproven, err
 		}
 		after = m.Holdings[len(m.Holdings)-1].Ref
 		members := h.askAndAdopt(m)
 		for i, asked := range m.Holdings {
+			denies := func(id proof.Key) bool { return says(members, id, i, wire.Lacks, wire.Pruned) }
 			if h.r.hasProof(asked.Ref) {
-				adopted = true
-			} else if count(members, i, wire.Lacks)+count(members, i, wire.Pruned) >= h.r.genesis.Threshold &&
-				h.awaitedSay(members, i, wire.Lacks, wire.Pruned) {
+				h.grace.covered = 0
+			} else if h.mayGo(asked, count(members, i, wire.Lacks)+count(members, i, wire.Pruned), denies) {
 				unproven = append(unproven, asked.Ref)
 			}
 		}
@@ -47,8 +47,7 @@ func (h *handoff) askAndAdopt(m *wire.Survey) []surveyed {
 }
 
 // adoptAside seeks the proofs of strays of which the store has only bytes that it has set aside. It drops none.
-// Each is first noted as unread, so that it gets a whole wait once it is a stray like any other.
-func (h *handoff) adoptAside(g *grace) error {
+func (h *handoff) adoptAside() error {
 	prefix := h.route.Charter.Prefix
 	for after := (proof.Ref{}); ; {
 		refs, err := h.r.cfg.Store.OnlyAside(prefix, after, wire.MaxHoldings)
@@ -57,13 +56,10 @@ func (h *handoff) adoptAside(g *grace) error {
 		}
 		m := &wire.Survey{Block: prefix.First()}
 		for _, after = range refs {
-			if err := h.r.cfg.Store.SetNote(unreadNote(after), []byte{1}); err != nil {
-				return err
-			}
 			m.Holdings = append(m.Holdings, wire.Holding{Ref: after})
 		}
 		if h.askAndAdopt(m); slices.ContainsFunc(refs, h.r.hasProof) {
-			g.covered = 0
+			h.grace.covered = 0
 		}
 	}
 }
@@ -91,7 +87,11 @@ func (h *handoff) adopt(from proof.Contact, refs []proof.Ref) {
 				return
 			}
 			// As in a handover, a full store takes the proof too, or it could never get rid of the bytes.
-			if _, err := h.r.accept(&m.Proofs[i], nil, true); err != nil {
+			added, err := h.r.accept(&m.Proofs[i], nil, true)
+			if err == nil && added.Held {
+				err = h.r.cfg.Store.Sync() // it is a whole copy now
+			}
+			if err != nil {
 				h.r.Blame(from.ID, ref, err)
 				h.unstored = h.unstored || !errors.Is(err, wire.ErrInvalid) && !gone(err)
 				return

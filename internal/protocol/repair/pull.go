@@ -410,7 +410,7 @@ func (p *Pull) takeParts(s *source, span proof.Prefix, theirs []fingerprint.Summ
 	}
 	// Or each round might spend itself on the same differences, which no pull can mend.
 	if added := s.spans[first:]; !p.handover {
-		p.r.shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
+		shuffle(p.r, added)
 	}
 	return nil
 }

@@ -29,6 +29,7 @@ func TestEqualSetsCostOneSmallRoundTrip(t *testing.T) {
 }
 
 func TestPullFetchesEachProofOnceFromAllSources(t *testing.T) {
+	slow.EvenIfShort(t)
 	w, peers := newWorld(t)
 	w.fill("shared", 1200, 0, peers[1:4]...)
 	w.fill("had", 100, 0, peers[:4]...)
@@ -315,6 +316,7 @@ func (l dawdlingLink) Ask(to proof.Contact, request wire.Message, timeout time.D
 // A newcomer takes over at the pace of repair. The first of the old members has kept
 // the proofs of pruned revisions, lists them at every level of the trie, and sends each batch after 0.9 s.
 func TestALiarDoesNotKeepARelaxedHandoverFromItsHonestSources(t *testing.T) {
+	slow.EvenIfShort(t)
 	w, old := newWorld(t)
 	liar, honest := old[0], old[1:6]
 	kept := make(map[proof.Ref]*proof.Proof)

@@ -175,7 +175,7 @@ func TestALiarCannotHurryTheTurnsOfAMemberThatIsCutOff(t *testing.T) {
 	w.Genesis.Timing.Reconcile = proof.PublicTiming().Reconcile
 	p, liar := peers[0], peers[1]
 	const d = 5 * time.Minute
-	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(gather) {
+	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(gatherFor) {
 		p.ahead.Put(hint{proof.Prefix{}, liar.id}, struct{}{}) // which also starts a round
 		must(p.Reconcile(refusedLink{p.link()}))
 	}

@@ -15,24 +15,17 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A member that does not take a copy may be slow, busy, full or away, and the only honest one. It may also be a liar who never will.
-// So it holds up a release for maxTries sweeps after the grace, or after it was seated. With the public timers, those outlast the stewards' wait for a silent
-// member, and fill one whose line has an eighth of 1 Mbit/s to spare. A peer that restarts too often to finish them stops waiting after maxPatience graces.
-const maxTries, maxPatience = 8, 4
-
 type releaser struct {
 	after  proof.Ref // the sweep's place; zero between sweeps
 	graces graces
 	saved  []byte // graces as the store has them; nil until read
 
-	worked time.Time // when the last round ended that could read the store
-
-	silent map[proof.Key]bool // the members that have let their last survey in this sweep time out
+	silent map[proof.Key]int // how many surveys in a row each member has let time out in this sweep
 }
 
 // Release deals with one page of strays, the copies that lie outside this peer's
 // seats. It offers them to today's cohort, however long the peer was away, and
-// once the grace period is over it drops those that t members prove they hold.
+// once the grace period is over it drops those that [handoff.mayGo].
 func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 	state, routes := &r.releaser, r.cfg.Seats.Routes()
 	if err := r.loadGraces(); err != nil {
@@ -43,7 +36,6 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer r.discountStandstill()()
 	rest := r.jitter(r.genesis.Timing.Reconcile.Std() / 2)
 	if !found {
 		state.after = proof.Ref{}
@@ -58,29 +50,12 @@ func (r *Repairer) Release(link rpc.Link) (time.Duration, error) {
 		// The cohort's extent is unknown too. Step past a random part of the id
 		// space, so that one cohort that cannot be found holds up no other for long.
 		state.after = beyond(block.Prefix(uint8(r.randomBelow(proof.MaxPrefixBits))))
-		state.graces.keepAll(r.cfg.Now(), r.genesis.Timing.Release.Std())
+		state.graces.keepAll()
 		return 0, fmt.Errorf("offer %.12s: %w", block, err)
 	}
 	state.graces.forgetSeated(r.takeSeated()) // the search may have taken long
 	return 0, errors.Join(r.releasePage(rpc.Bound(link), route), r.saveGraces())
 }
-
-// discountStandstill keeps a long time without a round from counting as a wait for any member. The process
-// may have been paused, or its store out of use. The round that is beginning must call the result when it ends.
-func (r *Repairer) discountStandstill() (ended func()) {
-	state, began, length := &r.releaser, r.cfg.Now(), r.genesis.Timing.Release.Std()
-	if began.Sub(state.worked) > length+r.genesis.Timing.Reconcile.Std() {
-		state.graces.keepAll(began, length)
-	}
-	return func() {
-		if state.worked = r.cfg.Now(); state.worked.Sub(began) > max(length, longestRound) {
-			state.worked = began
-		}
-	}
-}
-
-// longestRound is far more than a page takes on a slow line. A round that takes longer has stood still.
-const longestRound = time.Hour
 
 // noteSeats has the grace begin again for the peer's present seats, however soon it loses them.
 // A seat is noted when copies may start to come there, which is before its handover has ended.
@@ -111,22 +86,19 @@ func (r *Repairer) loadGraces() error {
 		r.releaser.graces = nil // which only makes the grace longer
 	}
 	for i, g := range r.releaser.graces {
-		r.releaser.graces[i].since, r.releaser.graces[i].tried = r.cfg.Now().Add(-g.kept), r.cfg.Now()
+		r.releaser.graces[i].since, r.releaser.graces[i].swept = r.cfg.Now().Add(-g.kept), r.cfg.Now()
 	}
-	r.releaser.saved, r.releaser.worked = codec.Encode(&r.releaser.graces), r.cfg.Now()
+	r.releaser.saved = codec.Encode(&r.releaser.graces)
 	return nil
 }
 
 // saveGraces tries once to write each change of the graces.
 func (r *Repairer) saveGraces() error {
-	if bytes.Equal(codec.Encode(&r.releaser.graces), r.releaser.saved) {
+	note := codec.Encode(&r.releaser.graces)
+	if bytes.Equal(note, r.releaser.saved) {
 		return nil
 	}
-	return r.writeGraces()
-}
-
-func (r *Repairer) writeGraces() error {
-	r.releaser.saved = codec.Encode(&r.releaser.graces)
+	r.releaser.saved = note
 	return errors.Join(r.cfg.Store.SetNote(gracesNote, r.releaser.saved), r.cfg.Store.Sync())
 }
 
@@ -138,17 +110,26 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if route.Charter.Seat(r.cfg.Self) >= 0 {
 		return nil // news that our seats have yet to catch up with
 	}
-	g := state.graces.visit(prefix, r.cfg.Now(), r.genesis.Timing.Release.Std())
-	ripe := g.age >= r.genesis.Timing.Release.Std()
-	if !ripe && g.covered == route.Charter.Term {
-		return nil // members who lose their copies lose their term too
-	}
+	now, length, pressed := r.cfg.Now(), r.genesis.Timing.Release.Std(), r.cfg.Leaving() || r.cfg.Store.NeedsRoom()
+	g := state.graces.visit(prefix, now, length)
+	ripe := g.age >= length
+	quiet := !ripe && g.covered == route.Charter.Term // members who lose their copies lose their term too
 	if after.IsZero() || !prefix.Contains(after.Block) {
-		after, g.covering, g.unawaited = before(prefix), route.Charter.Term, true
+		var rest time.Duration
+		if quiet {
+			rest = time.Duration(g.pages) * r.genesis.Timing.Reconcile.Std() / quietPages
+		} else if !pressed && g.sweptIn == route.Charter.Term {
+			rest = min((g.age-length)/backOff, length)
+		}
+		if now.Sub(g.swept) < rest {
+			return nil
+		}
+		g.pages = 0
+		after, g.covering, g.sweptIn = before(prefix), route.Charter.Term, route.Charter.Term
+		g.beginSweep(now, r.leastRest(), length)
 	}
 	entries, err := r.cfg.Store.Scan(prefix, after, wire.MaxHoldings+1) // one more shows whether a full page is the last
 	if err != nil {
-		g.discount(r.cfg.Now(), r.genesis.Timing.Release.Std()) // the rest of its copies are not offered in this sweep
 		return err
 	}
 	page := entries[:min(fitting(entries, maxChallengeBytes), wire.MaxHoldings)]
@@ -156,94 +137,79 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 	if !last {
 		state.after = page[len(page)-1].Ref
 	}
-	unread := r.waitForRecovered(g, page)
 
-	h := &handoff{r: r, link: link, route: route, page: page, ripe: ripe, late: g.age >= r.genesis.Timing.Handover.Std()}
-	r.surveyPatiently(h, g, last)
-	if !h.covered() {
+	h := &handoff{r: r, link: link, route: route, page: page, grace: g, missed: make(map[proof.Ref][]chanceKey),
+		ripe: ripe, late: g.age >= r.genesis.Timing.Handover.Std(), pressed: pressed, silent: state.silent}
+	h.asked = r.worthAsking(h)
+	if g.pages++; quiet { // so there is nothing to offer, and one honest member can tell what has been pruned
+		shuffle(r, h.asked)
+		h.asked = h.asked[:r.genesis.Faults()+1]
+		h.survey()
+		h.obeyOrders()
+		return nil
+	}
+	if h.survey(); !h.covered() {
 		g.covering = 0
 	}
-	if g.unawaited = g.unawaited && len(h.awaited) == 0; last {
-		g.covered, g.renewed = g.covering, g.renewed && !g.unawaited
+	if last {
+		g.covered = g.covering
 	}
-	if h.offer() && h.ripe {
+	if h.offer() && ripe {
 		h.survey()
 	}
-	safe := append(h.challenge(), h.turnedAway()...)
-	safe = append(safe, h.challengeOrders()...)
-	safe = h.withoutUnread(safe, append(unread, h.noteUnread(g)...))
+	h.obeyOrders()
+	safe := slices.Concat(h.challenge(), h.turnedAway(), h.challengeOrders())
 	h.fetchAside()
 	defer rpc.Sleep(link, h.rest)
 	if last {
-		unproven, adopted, err := h.settleProposals()
-		waited := h.proposalsHaveWaited(g, err != nil || h.unstored)
+		unproven, err := h.settleProposals()
 		if err != nil {
 			return err
-		} else if adopted {
-			g.covered = 0
 		}
 		// Proposals are dropped on the strength of the handover that carried them
 		// over. An incomplete one may yet come back for them.
-		if h.ripe && waited && !route.Charter.Incomplete() {
+		if !route.Charter.Incomplete() {
 			safe = append(safe, unproven...)
 		}
 	}
-	g.going = g.going || !h.patient && len(safe) > 0
-	if regained, err := r.waitForRegained(); regained || err != nil {
+	h.countChances()
+	if err := h.drop(safe); err != nil || !last {
 		return err
 	}
-	if err := r.drop(link, route, safe, slices.Concat(page, h.orders)); err != nil || !last {
-		return err
-	}
-	return h.adoptAside(g)
+	return h.adoptAside()
 }
 
-// surveyPatiently settles whom a page must wait for, surveys it, and counts that towards the waits.
-func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
-	ch, length := &h.route.Charter, r.genesis.Timing.Release.Std()
-	h.patient = g.patient(ch.Term, length)
-	g.waits.seat(ch.Members, r.cfg.Now(), g.age, length)
-	for _, m := range ch.Members {
-		if h.patient || !g.waits.isOver(m.ID, length) {
-			h.awaited = append(h.awaited, m.ID)
-		}
-	}
-	h.asked = r.worthAsking(h)
-	h.survey()
-	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off
-		g.discount(r.cfg.Now(), length)
-	} else if last && h.ripe && r.cfg.Now().Sub(g.tried) >= r.leastRest() {
-		g.tries, g.tried = g.tries+1, r.cfg.Now()
-		g.waits.tried()
-	}
-}
-
-// worthAsking leaves out the members that have been silent in this sweep, unless the page is using up their wait or cannot do without them.
-// So outside its wait, a member that stalls costs a sweep one timeout, however many pages and cohorts there are.
+// worthAsking leaves out the members that have been silent in this sweep, unless the page cannot do without them.
+// So a member that stalls costs a sweep one timeout, however many pages and cohorts there are.
+// Where that would cost it a chance, the member must first have been silent for a quarter of a grace.
 func (r *Repairer) worthAsking(h *handoff) []proof.Contact {
-	asked := slices.DeleteFunc(r.others(h.route), func(m proof.Contact) bool {
-		return r.releaser.silent[m.ID] && !(h.ripe && slices.Contains(h.awaited, m.ID))
-	})
+	timeouts := 1
+	if h.ripe && h.pressed {
+		timeouts = max(int(r.genesis.Timing.Release.Std()/4/callTimeout), 1)
+	}
+	asked := slices.DeleteFunc(r.others(h.route), func(m proof.Contact) bool { return r.releaser.silent[m.ID] >= timeouts })
 	if len(asked) < r.genesis.Threshold {
 		return r.others(h.route)
 	}
 	return asked
 }
 
-// leastRest is the shortest that [Repairer.jitter] makes the rest between sweeps. One that something wakes sooner does not count as a try.
+// leastRest is the shortest that [Repairer.jitter] makes the rest between sweeps. One that something wakes sooner counts no chances.
 func (r *Repairer) leastRest() time.Duration { return r.genesis.Timing.Reconcile.Std() / 2 * 3 / 4 }
 
 // drop removes copies that route's term has vouched for, unless a newer term is
 // known by now. Were receipts to outlive their term, two generations could each
 // release to the other.
-func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page []store.Entry) error {
+func (h *handoff) drop(refs []proof.Ref) error {
 	if len(refs) == 0 {
 		return nil
 	}
-	newest, err := r.cfg.Locate(link, refs[0].Block)
+	r, route, page := h.r, h.route, slices.Concat(h.page, h.orders)
+	newest, err := r.cfg.Locate(h.link, refs[0].Block)
 	if err != nil || newest.Charter.Term != route.Charter.Term {
 		return err
 	}
+	r.cfg.Store.MakeRoomToRemove()
 	if err := r.noteRelease(route.Charter.Prefix, route.Charter.Term); err != nil {
 		return err
 	}
@@ -270,7 +236,10 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 					return err
 				}
 			}
-			return cmp.Or(r.cfg.Store.SetNote(lateNote(ref), nil), r.cfg.Store.SetNote(unreadNote(ref), nil), r.cfg.Store.Remove(ref))
+			for _, key := range h.missed[ref] {
+				delete(h.grace.chances, key)
+			}
+			return cmp.Or(r.cfg.Store.SetNote(lateNote(ref), nil), r.cfg.Store.Remove(ref))
 		})
 		if err != nil && !gone(err) {
 			return fmt.Errorf("release %v: %w", ref, err)

@@ -258,3 +258,22 @@ func TestAnOfferOfWhatIsHeldAlreadyIsNotChecked(t *testing.T) {
 		t.Error("bytes that were wanted were not checked")
 	}
 }
+
+func TestAnUnanchoredRevisionIsReportedOnlyUntilItIsPruned(t *testing.T) {
+	w, peers := newWorld(t)
+	p := peers[0]
+	w.commit("atlas", 1, 100, p)
+	p.cfg.Date, w.stewardsDown = func() time.Time { return w.now.AddDate(5, 0, 0) }, true
+	p.step(stamp)
+	reports := found(findings.Unanchored, p)
+	if len(reports) != 1 || reports[0].Resolved {
+		t.Fatalf("at first it reports %v", reports)
+	}
+	must(p.Accept(w.prune("atlas", 2).proof, nil))
+	for range 2 {
+		if open := p.book.Open(findings.Unanchored); len(open) > 0 {
+			t.Fatalf("it still reports %v", open)
+		}
+		p.reportUnanchored(reports[0].Ref) // as a round of stamping would that began before the order came
+	}
+}

@@ -14,8 +14,8 @@ const (
 	// callTimeout is how long a call may go without progress.
 	callTimeout  = 3 * time.Second
 	afterFailure = 2 * time.Second // the least rest for a job that failed
-	// gather lets a job that has been woken wait for more of the same.
-	gather = 50 * time.Millisecond
+	// gatherFor lets a job that has been woken wait for more of the same.
+	gatherFor = 50 * time.Millisecond
 )
 
 // An alarm ends a job's wait early.
@@ -35,7 +35,7 @@ func (r *Repairer) Wake() {
 	r.fetchAlarm.ring()
 	r.reconcileAlarm.ring()
 	r.releaseAlarm.ring()
-	r.inheritAlarm.ring()
+	r.expireAlarm.ring()
 	r.certifier.wake()
 	if len(r.cfg.Verifier.Successions()) > 0 { // a change of stewards gives every seat a new term
 		r.bridgeAlarm.ring()
@@ -69,7 +69,7 @@ func (r *Repairer) Jobs() []Job {
 		{"resolve", r.Resolve, nil},
 		{"review", r.Review, nil},
 		{"follow", r.Follow, nil},
-		{"inherit", r.Inherit, &r.inheritAlarm.bell},
+		{"expire", r.Expire, &r.expireAlarm.bell},
 		{"certify", r.Certify, &r.certifier.bell},
 	}
 }
@@ -85,7 +85,7 @@ func (r *Repairer) Start(parent rpc.Task, jobs []Job) {
 					task.Sleep(afterFailure, nil)
 				}
 				if task.Sleep(wait, job.bell) && wait > 0 {
-					task.Sleep(gather, nil)
+					task.Sleep(gatherFor, nil)
 				}
 			}
 		})
@@ -112,7 +112,7 @@ func poll(link rpc.Link, peers []proof.Contact, request wire.Message, enough int
 				continue
 			}
 			if enough--; enough == 0 {
-				until = link.Now().Add(max(link.Now().Sub(start), gather))
+				until = link.Now().Add(max(link.Now().Sub(start), gatherFor))
 			}
 		}
 	}

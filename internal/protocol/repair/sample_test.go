@@ -85,7 +85,7 @@ func TestAMemberWithNoCopyNamesThoseWhoHaveLeftUntilTheyAreWrittenOff(t *testing
 	old[6].dead = true
 	peers := w.rotate(old[:6:6]...)
 	p := peers[0]
-	must(p.Inherit(p.link()))
+	must(p.Expire(p.link()))
 	w.rotate(peers...) // so that it has left before the last term
 	p.disk.Corrupt(saved.bytes)
 	if got := p.sample(saved).Former; len(got) != 1 || got[0].ID != old[6].id {

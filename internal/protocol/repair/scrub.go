@@ -19,7 +19,10 @@ const (
 	scrubBytes     = 2 << 20
 	// The first page after a rest finds the processor's caches cold, so a round takes several and rests for as many.
 	scrubPages = 8
-	scrubNote  = "repair/scrub"
+	// A larger store is scrubbed faster, so that a pass takes at most so many periods of auditing. That is 75 days at the
+	// public timing, which leaves some of a quarter for being switched off. It reads 3 MB a second of a store of 20 TB.
+	scrubPeriods = 75 * 24 * 60
+	scrubNote    = "repair/scrub"
 	// A restart repeats at most this much scrubbing.
 	noteScrubEvery = 30 * time.Second
 	// A small store is scrubbed whole in every round. So that an idle peer's disk can rest, that is noted once in so many
@@ -87,7 +90,17 @@ func (r *Repairer) Scrub(rpc.Link) (time.Duration, error) {
 		err = errors.Join(err, r.cfg.Store.SetNote(scrubNote, codec.Encode(&s.scrubPlace)))
 		s.saved, s.noted = s.scrubPlace, start
 	}
-	return wait*time.Duration(pages) + r.cfg.Pacer.Worked(start, r.cfg.Now()), err
+	now := r.cfg.Now()
+	if allowed := scrubPace(r.cfg.Store.Usage(), period); allowed < period {
+		wait = max(allowed-now.Sub(start)/time.Duration(pages), 0)
+	}
+	return wait*time.Duration(pages) + r.cfg.Pacer.Worked(start, now), err
+}
+
+// scrubPace returns the longest that a page may take, with its rest.
+func scrubPace(u store.Usage, period time.Duration) time.Duration {
+	pages := max(u.Revisions/scrubRevisions+u.Bytes/scrubBytes, scrubPeriods) // at most, since each is full by one measure
+	return time.Duration(float64(period) * (scrubPeriods / float64(pages)))
 }
 
 // scrubOn scrubs a round's pages, or those up to the end of the store, and returns how many that was.

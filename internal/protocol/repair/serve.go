@@ -45,11 +45,6 @@ func (r *Repairer) Handle(from proof.Key, request wire.Message) wire.Message {
 		return reply(r.serveCertify(from, &m.Certificate))
 	case *wire.AskAcks:
 		return reply(r.acknowledgements(m.Refs, r.Neighbour(from)))
-	case *wire.ListProposals:
-		refs, next, err := r.cfg.Store.ScanPending(m.Prefix, m.After, m.Before, wire.MaxHoldings)
-		return reply(&wire.Proposals{Refs: refs, Next: next}, err)
-	case *wire.AskProposals:
-		return reply(r.serveProposals(m))
 	case *wire.FetchBlocks:
 		return reply(r.serveBlocks(m))
 	case *wire.CopyPiece:

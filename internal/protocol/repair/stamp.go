@@ -165,4 +165,12 @@ func (r *Repairer) noteExpired(batch []undated) (err error) {
 
 func (r *Repairer) reportUnanchored(ref proof.Ref) {
 	r.report(findings.Finding{Kind: findings.Unanchored, Ref: ref, Detail: "its term had ended before it could be stamped"})
+	r.endIfPruned(ref)
+}
+
+// endIfPruned resolves the report that a revision is unanchored, if its owner has had it dropped.
+func (r *Repairer) endIfPruned(ref proof.Ref) {
+	if pruned, _ := r.cfg.Store.Pruned(ref); pruned {
+		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Unanchored, Ref: ref})
+	}
 }

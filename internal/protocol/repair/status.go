@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -98,6 +99,28 @@ func (r *Repairer) Backlog() wire.Backlog {
 		Repaired:  p.total,
 		Moved:     p.moved.Load(),
 	}
+}
+
+// copyingRevisions is how many revisions a seat must lack to count as being copied. A busy one always lacks its latest few.
+const copyingRevisions = 8
+
+// Copying returns the seats in which the peer has many revisions to fetch, and somebody serves them.
+func (r *Repairer) Copying() (seats []proof.Prefix) {
+	if r.cfg.Store.Usage().Wanted < copyingRevisions {
+		return nil
+	}
+	served := func(e store.Entry) bool {
+		_, missed := r.missed.Get(e.Ref)
+		return !missed
+	}
+	for _, route := range r.cfg.Seats.Routes() {
+		prefix := route.Charter.Prefix
+		page, _ := r.cfg.Store.Wanted(proof.Ref{Block: prefix.First()}, copyingRevisions)
+		if len(page) == copyingRevisions && prefix.Contains(page[len(page)-1].Block) && !r.cfg.Bare(prefix, r.cfg.Self) && slices.ContainsFunc(page, served) {
+			seats = append(seats, prefix)
+		}
+	}
+	return seats
 }
 
 // Status returns the peer's backlog, usage and seats.

@@ -47,7 +47,7 @@ func (r *Repairer) nextListedBlock(after proof.Ref) (block proof.BlockID, found 
 	}
 	var pendings []proof.Proposal
 	if r.cfg.Store.Usage().Pendings > 0 { // to find none, the index steps over every one that there has been
-		pendings, err = r.cfg.Store.Pendings(proof.Prefix{}, after.Block, math.MaxUint64, 1)
+		pendings, err = r.cfg.Store.Pendings(proof.Prefix{}, after, math.MaxUint64, 1)
 	}
 	switch {
 	case len(pendings) > 0 && (len(entries) == 0 || pendings[0].Block().Compare(entries[0].Block) < 0):
@@ -73,6 +73,11 @@ func beyond(prefix proof.Prefix) proof.Ref {
 const (
 	gracesNote = "repair/grace-ages"
 	maxGraces  = 1024
+	// One member can keep strays from going for as long as it sits, and ask for their bytes each time. So within a
+	// term, a holder that is not pressed rests for one part in backOff of the time that they are overdue, up to a grace.
+	backOff = 16
+	// Within the grace, a cohort that has all the strays is asked only what has been pruned since, and about at most quietPages pages in each period of reconciling.
+	quietPages = 10
 )
 
 // graces says how long a peer has had strays in each cohort, counting only the
@@ -86,15 +91,15 @@ type grace struct {
 	kept   time.Duration // its age, rounded down so that it seldom needs saving
 	seen   bool          // in this sweep
 	age    time.Duration // when last seen
-	tries  int           // sweeps since it ended, in which the cohort has answered
-	tried  time.Time     // when the last of those was counted, or the peer started
-	spent  proof.Term    // the term in which the holder has stopped waiting for the last members, if it has
-	waits  waits         // for each member, which may outlast the one for the cohort
-	going  bool          // copies have gone since the wait ended
 
-	renewed   bool // the wait has begun again for a copy that could not be read, and no whole sweep has come after it
-	unawaited bool // no page of this sweep has waited for a member
-	unsettled bool // the disk has kept stray proposals from being settled, and they have had no new wait since
+	swept   time.Time     // when the last sweep began that came after a whole rest
+	sweptIn proof.Term    // the term of the last sweep
+	pages   int           // that the last sweep has gone through
+	gap     time.Duration // between the last two such sweeps
+	worth   uint8         // the chances that this sweep counts for
+
+	chances chances
+	saved   []savedCount // those of them that outlast a restart
 
 	// The term in which t members had every stray: in the last sweep, and in this one so far.
 	covered, covering proof.Term
@@ -104,67 +109,28 @@ func (g *graces) Code(c *codec.Coder) {
 	codec.ListFunc(c, (*[]grace)(g), maxGraces, func(e *grace) {
 		e.prefix.Code(c)
 		codec.Uint(c, &e.kept)
+		codec.List(c, &e.saved, maxSavedChances)
 	})
-	for i := range *g { // last, so that an older note without them is not misread
-		codec.Uint(c, &(*g)[i].spent)
-	}
-	for i := range *g {
-		(*g)[i].waits.Code(c)
-	}
-	for i := range *g {
-		c.Bool(&(*g)[i].unsettled)
-	}
 }
 
 // visit returns the grace of the strays under prefix, which begins now if they are news.
 func (g *graces) visit(prefix proof.Prefix, now time.Time, length time.Duration) *grace {
+	e := &grace{prefix: prefix, since: now}
 	if i := slices.IndexFunc(*g, func(e grace) bool { return e.prefix == prefix }); i >= 0 {
-		e := &(*g)[i]
-		e.seen, e.age = true, now.Sub(e.since)
-		e.kept = min(e.age.Truncate(length/8), maxPatience*length)
-		return e
+		e = &(*g)[i]
+	} else if len(*g) < maxGraces {
+		*g = append(*g, *e)
+		e = &(*g)[len(*g)-1]
 	}
-	if len(*g) == maxGraces {
-		return new(grace)
+	if e.chances == nil {
+		e.chances = make(chances)
+		for _, m := range e.saved {
+			e.chances[m.key] = m.count
+		}
 	}
-	*g = append(*g, grace{prefix: prefix, since: now, seen: true})
-	return &(*g)[len(*g)-1]
-}
-
-// patient reports whether the holder still waits for every member of a term.
-// If all its strays have outlasted the waiting, the members of a later term are waited for afresh.
-// Once they have begun to go, only newcomers are, or a liar could get a new wait for every few pages by restarting.
-func (e *grace) patient(term proof.Term, length time.Duration) bool {
-	if e.spent != 0 && term > e.spent && !e.going {
-		e.rewind(e.since.Add(e.age), length)
-		e.tries = 0
-	}
-	if e.spent = 0; e.tries >= maxTries || e.age >= maxPatience*length {
-		e.spent = term
-	}
-	return e.spent == 0
-}
-
-// waitAfresh begins the wait for every member again.
-func (e *grace) waitAfresh(now time.Time, length time.Duration) {
-	e.rewind(now, length)
-	e.tries, e.spent, e.waits, e.going = 0, 0, waits{}, false
-}
-
-// mayRenew reports whether the wait may begin again for what the disk has held up.
-func (e *grace) mayRenew() bool { return !e.renewed || e.tries == 0 }
-
-// rewind gives back the time since the grace ended, so that it does not count as waiting for the last members.
-func (e *grace) rewind(now time.Time, length time.Duration) {
-	if now.Sub(e.since) > length {
-		e.since, e.age, e.kept = now.Add(-length), length, length
-	}
-}
-
-// discount keeps a time in which copies could not be offered from counting as a wait, for the cohort or for any member.
-func (e *grace) discount(now time.Time, length time.Duration) {
-	e.rewind(now, length)
-	e.waits.interrupt()
+	e.seen, e.age = true, now.Sub(e.since)
+	e.kept = min(e.age.Truncate(length/8), backOff*length)
+	return e
 }
 
 // ripening returns how long it is until the next grace ends, of those that had not when last seen.
@@ -178,11 +144,14 @@ func (g graces) ripening(now time.Time, length time.Duration) time.Duration {
 	return soonest
 }
 
-// endSweep forgets the cohorts where the sweep met no strays.
+// endSweep forgets the cohorts where the sweep met no strays, and chooses the chances to save.
 func (g *graces) endSweep() {
 	*g = slices.DeleteFunc(*g, func(e grace) bool { return !e.seen })
+	room := maxSavedChances
 	for i := range *g {
-		(*g)[i].seen = false
+		e := &(*g)[i]
+		e.seen, e.saved = false, e.chances.first(room)
+		room -= len(e.saved)
 	}
 }
 
@@ -194,9 +163,8 @@ func (g *graces) forgetSeated(routes []*wire.Route) {
 }
 
 // keepAll carries every cohort over a sweep that has missed some, perhaps because this peer is cut off.
-func (g graces) keepAll(now time.Time, length time.Duration) {
+func (g graces) keepAll() {
 	for i := range g {
 		g[i].seen = true
-		g[i].discount(now, length)
 	}
 }

@@ -89,7 +89,7 @@ func (r *Repairer) read(link rpc.Link, member proof.Contact, ref proof.Ref, size
 // sendErrand returns who has read from a member for us, and whether it was served. It returns no witness if none would.
 func (r *Repairer) sendErrand(link rpc.Link, m *wire.Errand, used []proof.Key) (witness proof.Key, served bool) {
 	others, tried := r.cfg.Acquaintances(), slices.Clone(used)
-	r.shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	shuffle(r, others)
 	for _, other := range others {
 		if other.ID == r.cfg.Self || r.Neighbour(other.ID) || slices.Contains(tried, other.ID) {
 			continue

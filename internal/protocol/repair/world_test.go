@@ -36,6 +36,7 @@ type world struct {
 
 	horizons     horizon.Table
 	stewardsDown bool
+	leaving      bool // every former holder is
 	accused      []proof.Key
 	forks        int
 	calls, bytes int            // on the network, both ways
@@ -50,6 +51,7 @@ type peer struct {
 	disk  *storetest.Disk
 	store *store.Store
 	book  *findings.Book
+	jobs  []Job
 	due   [certify + 1]time.Time // for each job
 
 	dead, closed bool
@@ -100,12 +102,14 @@ func (p *peer) start() {
 		Now: func() time.Time { return p.now }, Rand: rand.NewChaCha8(seed),
 		Locate:       func(rpc.Link, proof.BlockID) (*wire.Route, error) { return cmp.Or(p.knows, p.route), nil },
 		Listed:       func(proof.BlockID) []proof.Contact { return p.route.Contacts() },
+		Leaving:      func() bool { return p.leaving },
 		Stamp:        p.stampBatch,
 		Acknowledge:  p.acknowledge,
 		Predecessors: func(*wire.Route) []*wire.Route { return p.past },
 		Accuse:       func(id proof.Key, _ *proof.Proof) { p.accused = append(p.accused, id) },
 		ReportFork:   func(_, _ *proof.Proof) { p.forks++ },
 	})
+	p.jobs = p.Jobs()
 }
 
 func (p *peer) restart() {
@@ -252,6 +256,7 @@ const (
 	audit
 	scrub
 	stamp
+	expire  = 12
 	certify = 13
 )
 
@@ -271,8 +276,7 @@ func (w *world) run(d time.Duration, jobs ...int) {
 }
 
 func (p *peer) step(job int) {
-	p.Helper()
-	j := p.Jobs()[job]
+	j := p.jobs[job]
 	if j.bell.Lower(nil) {
 		p.due[job] = p.now
 	}
@@ -281,6 +285,7 @@ func (p *peer) step(job int) {
 	}
 	wait, err := j.Round(p.link())
 	if err != nil && !errors.Is(err, rpc.ErrUnreachable) {
+		p.Helper()
 		p.Fatalf("job %d: %v", job, err)
 	}
 	p.due[job] = p.now.Add(wait)

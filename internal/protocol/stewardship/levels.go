@@ -6,6 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -41,6 +42,19 @@ func (s *Server) levelReport(l *ledger.State) *wire.LevelReport {
 	}
 	last.report, last.until = report, s.Now().Add(ledger.LookEvery(s.timing))
 	return report
+}
+
+// Duties returns the ledger's [ledger.State.Duties] for this steward, and its word on a raise whose epoch has come.
+// Since it confirms only a level that it supports, those who carry the raise are a quorum that will go on.
+func (s *Server) Duties(l *ledger.State, steward proof.Secret) []*record.Tx {
+	duties := l.Duties(steward)
+	if !l.AwaitsConfirmation() {
+		return duties
+	}
+	if tx := l.ConfirmRaise(steward, l.Levels().Next.Supported() == nil && s.levelReport(l).Short == 0); tx != nil {
+		duties = append(duties, tx)
+	}
+	return duties
 }
 
 func laggards(members []proof.Member, running map[proof.Key]wire.Program, report *wire.LevelReport) (behind []wire.Laggard) {

@@ -51,10 +51,12 @@ func (l *liveness) programs(since time.Time) map[proof.Key]wire.Program {
 	return running
 }
 
-func (l *liveness) lastHeard(peer proof.Key) time.Time {
+func (l *liveness) lastHeard(peer proof.Key) time.Time { return l.lastSign(peer).at }
+
+func (l *liveness) lastSign(peer proof.Key) sign {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.heard[peer].at
+	return l.heard[peer]
 }
 
 // forget drops the peers that were last heard before a time.
@@ -84,8 +86,10 @@ func (l *liveness) listenedFor(now time.Time, maxGap time.Duration) time.Duratio
 	return now.Sub(l.listening)
 }
 
+// listenedFor takes for a break any gap that could make a peer seem silent, whose next heartbeat was just due.
 func (s *Server) listenedFor(now time.Time) time.Duration {
-	return s.liveness.listenedFor(now, 2*s.timing.Heartbeat.Std())
+	heartbeat := s.timing.Heartbeat.Std()
+	return s.liveness.listenedFor(now, min(2*heartbeat, ledger.SilentAfter(s.timing)-heartbeat))
 }
 
 // StartListening forgets who has been heard. A steward calls it once it has caught up.
@@ -96,6 +100,7 @@ func (s *Server) Hear(peer proof.Key) { s.liveness.hear(peer, sign{at: s.Now()})
 
 // Tick tells the server that the steward is running. It must be called at least twice in a heartbeat.
 func (s *Server) Tick() {
+	s.Read(func(*ledger.State) {}) // nobody is heard during a block, so a long one is a break too
 	now := s.Now()
 	s.listenedFor(now)
 	s.liveness.forget(now.Add(-s.timing.Silence.Std()))
@@ -103,27 +108,36 @@ func (s *Server) Tick() {
 
 // ChangeInLiveness returns how what this steward hears differs from what it has told the ledger.
 func (s *Server) ChangeInLiveness() *record.Observe {
-	change, patience := new(record.Observe), ledger.SilentAfter(s.timing)
+	type watched struct {
+		id             proof.Key
+		reportedSilent bool
+	}
+	var peers []watched // copied out, since a block that waits for the ledger holds up every heartbeat
 	s.Read(func(l *ledger.State) {
-		now := s.Now()
-		mayBlame := s.listenedFor(now) > patience
-		var unheard int64
-		defer func() { s.liveness.unheard.Store(unheard) }()
-		for peer, reportedSilent := range l.ListenedFor(s.ID) {
-			heard := now.Sub(s.liveness.lastHeard(peer)) <= patience
-			if !heard && mayBlame {
-				if p, _ := l.Peer(peer); p.Presence == record.Live {
-					unheard++
-				}
-			}
-			switch {
-			case heard && reportedSilent && len(change.Heard) < record.MaxObserved:
-				change.Heard = append(change.Heard, peer)
-			case !heard && !reportedSilent && mayBlame && len(change.Silent) < record.MaxObserved:
-				change.Silent = append(change.Silent, peer)
-			}
+		peers = slices.Grow(peers, l.Status().Peers[record.Live])
+		for id, reportedSilent := range l.ListenedFor(s.ID) {
+			peers = append(peers, watched{id, reportedSilent})
 		}
 	})
+	change, patience, now := new(record.Observe), ledger.SilentAfter(s.timing), s.Now()
+	mayBlame := s.listenedFor(now) > patience
+	var unheard []proof.Key
+	for _, p := range peers {
+		heard := now.Sub(s.liveness.lastHeard(p.id)) <= patience
+		if !heard && mayBlame {
+			unheard = append(unheard, p.id)
+		}
+		switch {
+		case heard && p.reportedSilent && len(change.Heard) < record.MaxObserved:
+			change.Heard = append(change.Heard, p.id)
+		case !heard && !p.reportedSilent && mayBlame && len(change.Silent) < record.MaxObserved:
+			change.Silent = append(change.Silent, p.id)
+		}
+	}
+	s.Read(func(l *ledger.State) {
+		unheard = slices.DeleteFunc(unheard, func(id proof.Key) bool { p, _ := l.Peer(id); return p.Presence != record.Live })
+	})
+	s.liveness.unheard.Store(int64(len(unheard)))
 	return change
 }
 

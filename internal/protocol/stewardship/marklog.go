@@ -14,9 +14,9 @@ import (
 // the mark in its heartbeat is durable. The marks that change during one sync go into one record of a log, for the next.
 
 const (
-	// maxHeld is half of the calls of their class that a node takes at once, so that a disk that hangs leaves room for
-	// those of the other stewards. It is the heartbeats of 100,000 peers in 400 ms.
-	maxHeld = 8192
+	// maxHeld takes under half of the memory that a node has for calls of their class, so that a disk that hangs leaves room for
+	// those of the other stewards. It is the heartbeats of 100,000 peers in a second and a half.
+	maxHeld = 32768
 	// maxHeldForPeer keeps one peer from using that up. An honest one gives a heartbeat up before it sends the next.
 	maxHeldForPeer = 4
 

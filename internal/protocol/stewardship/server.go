@@ -109,12 +109,13 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 		table, _ := l.Directory()
 		reply.Epoch, reply.Directory, reply.Registry = status.Epoch, table.Edition().Term, status.Registry
 		reply.Level, reply.NextLevel = l.Level(), l.Levels().Next
+		reply.Date = l.Date().Add(proof.Duration(now.Sub(s.LastBlock())))
 		peer, known := l.Peer(from)
 		if !known || m.Runs.TooOldFor(l.Level()) {
 			return
 		}
 		s.liveness.hear(from, sign{now, m.Runs})
-		reply.Peer, reply.Needed = &peer, l.Needs(from)
+		reply.Peer, reply.Needed, reply.Worth = &peer, l.Needs(from), l.Worth(from)
 		// No charter names any other store, and its mark would take the place of the one that shows a backup.
 		if reply.Reached = m.Mark; m.Store == peer.Store {
 			reply.Reached, reply.ReachedBy = s.Marks.NoteSigned(from, m.StoreMark, m.MarkSigned)
@@ -123,7 +124,7 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 		if l.MayLease(s.ID, m.Successions) && peer.Presence != record.Evicted && (s.MarksUnsaved == nil || !s.MarksUnsaved()) {
 			leasedTo = m.VotingKey
 		}
-		reply.Seats = l.Leases(from, leasedTo, l.Date().Add(proof.Duration(now.Sub(s.LastBlock()))), m.After)
+		reply.Seats = l.Leases(from, leasedTo, reply.Date, m.After)
 		if slices.ContainsFunc(reply.Seats, func(seat wire.SeatLease) bool { return seat.Leased }) {
 			s.leases.Grant(m.VotingKey, s.Now()) // before any block can supersede them
 		}

@@ -22,17 +22,24 @@ func (s *Server) Ledger(m *wire.AskLedger) *wire.Ledger {
 // maxScanned bounds the work for one page of peers, most of which may have gone.
 const maxScanned = 16 * wire.MaxPeers
 
+// pageSeats ends a page early, since the seats of large peers would not all fit in a message.
+const pageSeats = 64 * wire.MaxPeers
+
 func (s *Server) listPeers(m *wire.ListPeers) *wire.Peers {
-	reply := &wire.Peers{More: true}
+	reply, seats := &wire.Peers{More: true}, 0
 	s.Read(func(l *ledger.State) {
 		for after, scanned := m.After, 0; reply.More && scanned < maxScanned && len(reply.Peers) < wire.MaxPeers; {
 			var peers []record.Peer
 			room := min(wire.MaxPeers-len(reply.Peers), maxScanned-scanned)
 			peers, reply.More = Page(l.Peers(after, room+1), room)
 			for _, p := range peers {
+				if seats >= pageSeats {
+					reply.More = true
+					return
+				}
 				after, scanned = p.ID, scanned+1
 				if listed := s.listed(l, p); !m.SkipGone || !listed.Gone() || scanned == maxScanned {
-					reply.Peers = append(reply.Peers, listed)
+					reply.Peers, seats = append(reply.Peers, listed), seats+len(listed.Seats)
 				}
 			}
 		}
@@ -41,7 +48,7 @@ func (s *Server) listPeers(m *wire.ListPeers) *wire.Peers {
 }
 
 func (s *Server) listed(l *ledger.State, p record.Peer) wire.ListedPeer {
-	listed := wire.ListedPeer{Peer: p}
+	listed := wire.ListedPeer{Peer: p, Share: l.Share(p.ID), Runs: s.liveness.lastSign(p.ID).runs, AwayFor: l.AwayFor(p.ID)}
 	seats, _ := Page(l.Seats(p.ID), wire.MaxSeats)
 	for _, ch := range seats {
 		listed.Seats = append(listed.Seats, ch.Prefix)

@@ -16,7 +16,7 @@ const (
 	// maxAsking bounds the questions that are out at once, while nodes answer promptly.
 	maxAsking = 64
 	// A question that is older than promptly gives up its place, so that silent nodes hold up no others.
-	// MaxOut bounds those too. It lets a glance find all its peers silent in under two timeouts.
+	// Those count against maxOut too, which lets a glance find all its peers silent in under two timeouts.
 	promptly = askTimeout / 4
 	maxOut   = GlancePeers
 

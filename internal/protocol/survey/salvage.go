@@ -7,8 +7,9 @@ import (
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/gather"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/quorum/tally"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -72,12 +73,12 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 			salvage.Gaps = append(salvage.Gaps, Doubt{Cohort: ch.Prefix, Reason: quorum.GapError(ch)})
 		}
 	}
+	if s.date(link, inv.found, routes); link.Err() != nil {
+		return nil, link.Err()
+	}
 	salvage.Blocks = histories(inv.found, routes)
 	for _, history := range salvage.Blocks {
-		var unsure *Doubt
-		if i := slices.IndexFunc(salvage.Unsure, func(d Doubt) bool { return d.Cohort.Contains(history[0].Ref().Block) }); i >= 0 {
-			unsure = &salvage.Unsure[i]
-		}
+		unsure, _ := salvage.Doubts(history[0].Ref().Block)
 		for _, r := range history {
 			r.Unsaved, r.Unsure = inv.neverSaved(r), unsure
 		}
@@ -167,16 +168,43 @@ func (t *trail) ask(peer proof.Contact, heedHints bool) {
 	})
 }
 
-// histories sorts remnants into blocks, and leaves out what the owner has ordered to be pruned.
+// highestHorizon returns the first of a cohort's terms that cannot have been closed. It stands in for the horizon where nobody is left to tell that.
+func highestHorizon(cohort *quorum.Route) proof.Term {
+	return cmp.Or(cohort.Charter.Gap.From, cohort.Charter.Term)
+}
+
+// date anchors the undated proofs of earlier terms as a read does: if enough of their holders have a lease, and say that the term is still open to stamps.
+func (s Surveyor) date(link rpc.Link, found map[proof.Ref]*Remnant, routes []*quorum.Route) {
+	p := poller{link: link}
+	for _, r := range slices.SortedFunc(maps.Values(found), inOrderOfRank) {
+		cohort := routeTo(r.Ref().Block, routes)
+		if r.Verdict() != proof.Undated || cohort == nil || r.Revision().Term >= highestHorizon(cohort) {
+			continue
+		}
+		heads := tally.New(s.Verifier.Genesis(), tally.Question{Block: r.Ref().Block})
+		for _, holder := range r.holders {
+			p.ask(holder, &wire.Query{Block: r.Ref().Block}, shortLimit, func(a rpc.Answer) {
+				if head, err := rpc.As[*wire.Head](a); err == nil {
+					heads.AddHead(holder.ID, head)
+				}
+				if dated := heads.Date(r.Verified, &cohort.Charter.Charter); dated.Verdict() == proof.Anchored {
+					r.Verified = dated
+				}
+			})
+		}
+	}
+	p.run(p.idle)
+}
+
+// histories sorts remnants into blocks, and leaves out what has been erased. What an order only hides stays, since that may yet be cancelled.
 func histories(found map[proof.Ref]*Remnant, routes []*quorum.Route) (blocks [][]*Remnant) {
 	for _, r := range slices.SortedFunc(maps.Values(found), inOrderOfRank) {
 		if n := len(blocks); n == 0 || blocks[n-1][0].Ref().Block != r.Ref().Block {
 			blocks = append(blocks, nil)
 		}
-		if r.cohort = routeTo(r.Ref().Block, routes); r.cohort != nil {
+		if r.cohort = cmp.Or(r.cohort, routeTo(r.Ref().Block, routes)); r.cohort != nil {
 			r.Gap = r.cohort.Charter.Gap != proof.Gap{}
-			// Nobody is left to say which terms were closed, so an undated proof passes only from one that cannot have been.
-			r.Verified = r.Under(cmp.Or(r.cohort.Charter.Gap.From, r.cohort.Charter.Term))
+			r.Verified = r.Under(highestHorizon(r.cohort))
 		}
 		last, keepFrom := &blocks[len(blocks)-1], r.Proof().Proposal.KeepFrom
 		if !keepFrom.IsZero() {
@@ -215,27 +243,30 @@ func (r *Remnant) Bytes(link rpc.Link, peers *flow.Peers) ([]byte, error) {
 		return nil, nil
 	}
 	job := &download{Verified: r.Verified}
-	f := fetch.New(link, peers, job, 0)
-	add := func(sources []proof.Contact, role fetch.Role) {
+	f := gather.New(link, peers, job, 0)
+	add := func(sources []proof.Contact, role gather.Role) {
 		for _, source := range sources {
 			peer := peers.Get(source.ID)
-			s := fetch.Source{Contact: source, Role: role, Trip: peers.Reach(peer)}
+			s := gather.Source{Contact: source, Role: role, Trip: peers.Reach(peer)}
 			if link.Now().Before(peer.ShunnedUntil) {
-				s.Role = max(role, fetch.Doubtful)
+				s.Role = max(role, gather.Doubtful)
 			}
 			f.Add(s)
 		}
 	}
-	if add(r.holders, fetch.Preferred); r.cohort != nil {
-		add(r.cohort.Contacts(), fetch.Reserve)
+	if add(r.holders, gather.Preferred); r.cohort != nil {
+		add(r.cohort.Contacts(), gather.Reserve)
 	}
 	if !f.Run(link.Now().Add(flow.LongestExcuse)) {
+		if f.Waiting() {
+			return nil, fmt.Errorf("%w: the call ended while revision %v was still being fetched", quorum.ErrRefused, r.Revision())
+		}
 		return nil, fmt.Errorf("%w: revision %v is proven, but nobody serves its bytes", quorum.ErrRefused, r.Revision())
 	}
 	return job.bytes, nil
 }
 
-// A download is the [fetch.Job] of getting one revision's bytes whole.
+// A download is the [gather.Job] of getting one revision's bytes whole.
 type download struct {
 	proof.Verified
 	bytes []byte

@@ -125,3 +125,40 @@ func TestACohortThatCannotShowItsHandoverIsToldApartAndNotWaitedFor(t *testing.T
 		}
 	}
 }
+
+// A revision has no stamp yet, and its term has just been handed over. It is anchored on the same word as in a read.
+func TestASalvageDatesAProofOfAnEarlierTermByWhatLeasedMembersSay(t *testing.T) {
+	for _, tc := range []struct {
+		leased int
+		closed bool
+		want   proof.Verdict
+	}{{3, false, proof.Anchored}, {2, false, proof.Unanchored}, {7, true, proof.Unanchored}} {
+		net := prooftest.New(5, 7)
+		net.Closes = true
+		p := net.Seat(proof.Prefix{}).Commit("atlas", 1, nil)
+		ch := net.Seat(proof.Prefix{}).Charter
+		route := &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch request.(type) {
+			case *wire.Salvage:
+				return &wire.Salvaged{Proofs: []proof.Proof{*p}}, time.Millisecond
+			case *wire.Query:
+				head := &wire.Head{Standing: wire.Standing{Term: ch.Term, Open: ch.Seat(to.ID) < tc.leased}}
+				if tc.closed {
+					head.Horizon = ch.Term
+				}
+				return head, time.Millisecond
+			}
+			return &wire.Located{Route: route}, time.Millisecond
+		})
+		s := survey.Surveyor{Verifier: net.Verifier(), Routes: quorum.NewClient(net.Verifier(), 8, nil)}
+		_, _ = s.Routes.Learn(route)
+		salvage, err := s.Salvage(link, net.Owner.Key())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := salvage.Blocks[0][0].Verdict(); got != tc.want {
+			t.Errorf("%+v: it is %v", tc, got)
+		}
+	}
+}

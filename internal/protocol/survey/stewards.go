@@ -266,9 +266,9 @@ func (l *ledger) listFiled(link rpc.Link) (list []record.Filed) {
 	return list
 }
 
-// listPeers returns each steward's listing of every peer that is seated or likely to answer.
-func (l *ledger) listPeers(link rpc.Link) map[proof.Key][]wire.ListedPeer {
-	skipGone := figure(l, func(r *wire.Ledger) int { return admitted(r) - r.Status.Peers[record.Live] }) > maxGoneNamed
+// listPeers returns each steward's listing of every peer that is seated or likely to answer, or of all.
+func (l *ledger) listPeers(link rpc.Link, all bool) map[proof.Key][]wire.ListedPeer {
+	skipGone := !all && figure(l, func(r *wire.Ledger) int { return admitted(r) - r.Status.Peers[record.Live] }) > maxGoneNamed
 	turn := func(page *wire.Peers, _ int) (next wire.Message) {
 		if page.More && len(page.Peers) > 0 {
 			next = &wire.ListPeers{After: page.Peers[len(page.Peers)-1].ID, SkipGone: skipGone}
@@ -283,6 +283,9 @@ func (l *ledger) listPeers(link rpc.Link) map[proof.Key][]wire.ListedPeer {
 		return next
 	}
 	_, books := canvass(link, l, l.heard, listing[*wire.Peers]{&wire.ListPeers{SkipGone: skipGone}, maxPeers / wire.MaxPeers, turn, weighPeers})
+	if len(books) <= l.council.Faults() {
+		return nil
+	}
 	listings := make(map[proof.Key][]wire.ListedPeer)
 	for _, pages := range books {
 		var last proof.Key
@@ -315,7 +318,7 @@ func weighPeers(page *wire.Peers) (bytes int) {
 // roster returns the peers and the seats that an honest steward lists. Each peer is at the
 // addresses that an honest steward gives, or else at those that any does, one after another.
 func (l *ledger) roster(link rpc.Link) roll {
-	listings, faults := l.listPeers(link), l.council.Faults()
+	listings, faults := l.listPeers(link, false), l.council.Faults()
 	r := roll{seats: make(seating), elsewhere: make(map[proof.Key][]proof.Contact)}
 	for _, id := range slices.SortedFunc(maps.Keys(listings), proof.Key.Compare) {
 		var given []wire.ListedPeer

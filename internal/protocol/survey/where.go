@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -30,6 +29,7 @@ type Whereabouts struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
 	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
+	Size    int        `json:"-"` // likewise
 	Data    []byte     `json:"-"` // if holders were asked to send it, and one has
 	// Unknown says that no holder was found, and that this proves no loss: some member is unheard, or the cohort still waits for earlier terms.
 	Unknown bool `json:"-"`
@@ -66,7 +66,7 @@ type showing struct {
 	best   proof.Verified // the highest that it has proved in this answer or an earlier one
 	lost   proof.Revision // the highest whose proof it says that it has lost
 	sample *wire.Sample   // its answer, if it was asked for one
-	sound  bool           // that sample matches the proof
+	sound  bool           // that sample matches the proof, or its word is taken in place of one
 }
 
 // WhereOptions adjust a search for holders. The zero value has every member send its newest copy.
@@ -76,6 +76,9 @@ type WhereOptions struct {
 	// It saves a copy from each member, which for a folder would be seven times its size. It is off because a liar who keeps a part
 	// of a block passes as often as the leaf falls in that part. Set it when many blocks are to be looked up. See journal/holding.md.
 	NoBytes bool
+	// NoSamples, with NoBytes, takes each member's word that it has the bytes of the proof that it shows. No disk then reads a copy.
+	// It is off because it finds no rot. Set it for a first look at a large collection. See journal/check.md.
+	NoSamples bool
 	// LeaveDoubt does not ask for the bytes even then, and sets Doubtful. It is for a caller that must not have many copies come at once.
 	// Its gain was not measured by itself. It is off because the caller must then settle the doubt, as the search of a folder does.
 	// See journal/bugs/verdict-91.md.
@@ -95,6 +98,16 @@ type Finder struct {
 	alive  sync.Map // of each proof.Key that has been asked, whether it has ever answered
 	failed sync.Map // of each proof.Key that has failed to answer, when it last did
 	slow   sync.Map // has each proof.Key that has once been too slow
+
+	patience patience
+}
+
+// An inquiry is what each member is asked, and how.
+type inquiry struct {
+	wire.Query
+	floor     proof.Revision
+	noSamples bool
+	oneOfMany bool // so late members are waited for only as long as the finder's patience lasts
 }
 
 func (s *Finder) route(link rpc.Link, block proof.BlockID) (*wire.Route, error) {
@@ -122,13 +135,13 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 
 // whereIn is Where once the cohort has been looked up. Best is the highest revision that a member has proved so far, if any.
 func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, floor proof.Revision, best proof.Verified, o WhereOptions) (*Whereabouts, error) {
-	query := wire.Query{Block: block, Revision: o.Revision, WithProof: true}
+	query := inquiry{wire.Query{Block: block, Revision: o.Revision, WithProof: true}, floor, o.NoSamples, o.NoBytes || o.Expected}
 	if !o.NoBytes {
 		query.MaxBytes = proof.MaxBlockBytes
 	}
-	shown := s.inspect(link, route, query, floor)
-	if newer := s.follow(link, route, block, shown); newer != nil {
-		route, shown = newer, s.inspect(link, newer, query, floor)
+	shown := s.inspect(link, route, query)
+	if newer := s.follow(link, route, query, shown); newer != nil {
+		route, shown = newer, s.inspect(link, newer, query)
 	}
 	for _, sh := range shown {
 		best = higher(best, sh.best)
@@ -150,6 +163,7 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	}
 	if !best.IsZero() && best.Ref() == newest {
 		w.Content, w.Deleted = best.Proof().Proposal.Content, best.Proof().Proposal.Deleted
+		w.Size = int(best.Proof().Proposal.Size)
 	}
 	givenUp, interrupted := 0, false
 	for i, m := range route.Charter.Members {
@@ -219,195 +233,6 @@ func askOfHoles(link rpc.Link, route *wire.Route, block proof.BlockID, shown []s
 			}
 		}
 	})
-}
-
-// copyTime is how long a copy of the largest block takes over a third of the slowest line.
-const copyTime = 3 * proof.MaxBlockBytes * time.Second / slowestLine
-
-// shortCopyBytes is the most that comes with a member's first answer. The slowest line carries seven such answers in about a second.
-const shortCopyBytes = 16 << 10
-
-var (
-	// errOutOfTime stands for an answer that had not come when the link ended.
-	errOutOfTime = errors.Join(rpc.ErrUnreachable, errors.New("the time ran out"))
-	// errCopyStalled stands for a long copy that did not follow its proof.
-	errCopyStalled = errors.Join(rpc.ErrUnreachable, errors.New("the copy stopped coming"))
-)
-
-// A RenewableLink ends after a while without progress. A task that bounds its own waits can have that while begin again.
-type RenewableLink interface {
-	rpc.Link
-	Renew()
-}
-
-// busyPause is how long a member that says that it is busy is left alone.
-const busyPause = time.Second
-
-// silentPause is how long one that has never answered is left alone, so that the dead take up little of a search.
-const silentPause = time.Minute
-
-// inspect returns what each seat shows. Only if no other holds the block does it ask
-// the members that have been too slow before, those that were silent a while ago, and once more those that say that they are busy.
-func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query, floor proof.Revision) []showing {
-	shown := make([]showing, len(route.Addrs))
-	var seats, spared, silent []int
-	for i, member := range route.Charter.Members {
-		if _, slow := s.slow.Load(member.ID); slow {
-			shown[i].err, spared = errTooSlow, append(spared, i)
-		} else if alive, asked := s.alive.Load(member.ID); asked && alive == false {
-			shown[i].err = rpc.ErrUnreachable
-			if at, _ := s.failed.Load(member.ID); link.Now().Sub(at.(time.Time)) >= silentPause {
-				silent = append(silent, i)
-			}
-		} else {
-			seats = append(seats, i)
-		}
-	}
-	s.hear(link, route, query, slices.Clone(seats), shown)
-	if isHeld(shown, query, floor) {
-		return shown
-	}
-	busy := slices.DeleteFunc(seats, func(i int) bool { return !errors.Is(shown[i].err, wire.ErrBusy) })
-	if len(busy) > 0 {
-		(&poller{link: link}).runFor(busyPause)
-	}
-	before := slices.Clone(shown)
-	s.hear(link, route, query, slices.Concat(spared, busy, silent), shown)
-	for _, i := range slices.Concat(busy, silent) {
-		if shown[i].head == nil {
-			shown[i].err = before[i].err // it has said nothing new
-		}
-	}
-	return shown
-}
-
-// isHeld reports whether some member holds the highest revision that any has proved, and the asker knows of none newer.
-func isHeld(shown []showing, query wire.Query, floor proof.Revision) bool {
-	var best proof.Verified
-	for _, sh := range shown {
-		best = higher(best, sh.best)
-	}
-	if best.IsZero() || query.Revision.IsZero() && floor.After(best.Revision()) {
-		return false
-	}
-	return slices.ContainsFunc(shown, func(sh showing) bool { return sh.lacks(best.Ref(), query.MaxBytes == 0) == "" })
-}
-
-// hear notes in shown what some seats show.
-func (s *Finder) hear(link rpc.Link, route *wire.Route, query wire.Query, seats []int, shown []showing) {
-	for _, i := range seats {
-		shown[i].err = errOutOfTime
-	}
-	// On a slow line the copies can crowd one another out. So if any took long, those who seemed silent are asked again without it.
-	for len(seats) > 0 && s.collect(link, route, query, seats, shown) {
-		seats = slices.DeleteFunc(seats, func(i int) bool { return !errors.Is(shown[i].err, rpc.ErrUnreachable) || shown[i].err == errTooSlow })
-	}
-}
-
-// collect asks some seats, and reports whether any answer took long. The slow line may be the asker's or a
-// member's, so after each answer it waits for as long as that line needs for all the copies that are still to come.
-func (s *Finder) collect(link rpc.Link, route *wire.Route, query wire.Query, seats []int, shown []showing) (crowded bool) {
-	p, began := poller{link: link}, link.Now()
-	if l, ok := link.(RenewableLink); ok {
-		p.alive = l.Renew
-	}
-	for _, i := range seats {
-		s.askForCopy(&p, route.Contact(i), query, &shown[i], func() {
-			crowded = crowded || shown[i].head != nil && link.Now().Sub(began) > askTimeout
-		})
-	}
-	for left := len(p.queued); left > 0 && link.Err() == nil; left-- {
-		until := link.Now().Add(2*askTimeout + time.Duration(left)*copyTime)
-		for p.pending() == left && link.Err() == nil && link.Now().Before(until) {
-			p.step(earlier(until, link.Now().Add(askTimeout)))
-		}
-		if p.pending() == left && link.Err() == nil {
-			for _, q := range slices.Concat(p.out, p.queued) {
-				s.slow.Store(q.to.ID, true)
-				shown[route.Charter.Seat(q.to.ID)].err = errTooSlow
-			}
-			break
-		}
-	}
-	return crowded
-}
-
-// askForCopy asks one member, notes in into what it shows, and calls done once. A long copy is asked for only when its proof has come. The member is
-// then known to be there, so it is allowed the long pauses of a connection that shares a slow line with six others.
-func (s *Finder) askForCopy(p *poller, member proof.Contact, query wire.Query, into *showing, done func()) {
-	finish := func(sh showing) {
-		sh.best = higher(into.best, sh.proven)
-		*into = sh
-		done()
-	}
-	take := func(sh showing) {
-		if sh.proven.IsZero() || sh.head.Copy.Proof.Proposal.Size == 0 || sh.head.Held && query.MaxBytes > 0 {
-			finish(sh)
-			return
-		}
-		if into.best = higher(into.best, sh.proven); !sh.head.Held {
-			*into = sh // it has answered, whatever becomes of the next question
-		}
-		s.askForSample(p, member, sh, finish)
-	}
-	first := query
-	first.MaxBytes = min(query.MaxBytes, shortCopyBytes)
-	p.ask(member, &first, rpc.Forever, func(a rpc.Answer) {
-		sh := s.examine(a, query, p.link.Now())
-		if first.MaxBytes == query.MaxBytes || sh.proven.IsZero() || sh.head.Copy.HasBytes() || sh.head.Copy.Proof.Proposal.Size <= first.MaxBytes {
-			take(sh)
-			return
-		}
-		into.best = higher(into.best, sh.proven) // the proof stands, whatever becomes of the copy
-		p.ask(member, &query, rpc.Forever, func(a rpc.Answer) {
-			if errors.Is(a.Err, rpc.ErrUnreachable) {
-				a.Err = errCopyStalled
-			}
-			take(s.examine(a, query, p.link.Now()))
-		}).timeout = copyTime
-	})
-}
-
-// examine checks one member's answer to a query.
-func (s *Finder) examine(a rpc.Answer, query wire.Query, now time.Time) (sh showing) {
-	if errors.Is(a.Err, rpc.ErrUnreachable) {
-		s.failed.Store(a.From.ID, now)
-		s.alive.LoadOrStore(a.From.ID, false)
-	} else {
-		s.alive.Store(a.From.ID, true)
-	}
-	if sh.head, sh.err = rpc.As[*wire.Head](a); sh.err != nil || sh.head.Copy == nil {
-		return sh
-	}
-	if p := &sh.head.Copy.Proof; p.Proposal.Block() != query.Block || !query.Revision.IsZero() && p.Proposal.Revision != query.Revision {
-		sh.err = fmt.Errorf("%w: it is not the one that was asked for", proof.ErrInvalid)
-	} else {
-		sh.proven, sh.err = s.Verifier.Verify(p, proof.At(now))
-	}
-	return sh
-}
-
-// follow returns a newer route, if members speak of one and can show it.
-func (s *Finder) follow(link rpc.Link, route *wire.Route, block proof.BlockID, shown []showing) (newer *wire.Route) {
-	var ahead []proof.Contact
-	for i, sh := range shown {
-		if sh.head != nil && sh.head.Term > route.Charter.Term {
-			ahead = append(ahead, route.Contact(i))
-		}
-	}
-	if len(ahead) > s.Verifier.Genesis().Faults() {
-		s.looked.Delete(route.Charter.Prefix) // a slow member may have left this call no time to follow them
-	}
-	poll(link, ahead, &wire.Locate{Block: block}, func(a rpc.Answer) {
-		located, err := rpc.As[*wire.Located](a)
-		if err != nil || located.Route == nil || !located.Route.Charter.Prefix.Contains(block) {
-			return
-		}
-		if r, err := s.Routes.Learn(located.Route); err == nil && r.Charter.Term > route.Charter.Term {
-			route, newer = &r.Route, &r.Route
-		}
-	})
-	return newer
 }
 
 func (s Surveyor) nothingFound(route *wire.Route, shown []showing) error {

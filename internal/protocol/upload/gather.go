@@ -69,11 +69,15 @@ func (s *Stage) ask(link rpc.Link, r *wire.Gather, lacking wire.PieceSet) (asked
 	return asked
 }
 
-// Arriving reports whether the bytes of a proven revision are being gathered. Repair need not fetch those too.
+// Arriving reports whether the bytes of a proven revision are being gathered, or have been announced
+// and overtaken by their proof only lately. Repair need not fetch those too.
 func (s *Stage) Arriving(ref proof.Ref) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(s.gatherings, func(g *gathering) bool { return g.draft.ref.Block == ref.Block && g.draft.isFor(ref.Revision) })
+	return slices.ContainsFunc(s.drafts, func(d *draft) bool {
+		return d.ref.Block == ref.Block && d.isFor(ref.Revision) &&
+			(s.Now().Sub(d.provenAt) < provenFor || slices.ContainsFunc(s.gatherings, func(g *gathering) bool { return g.draft == d }))
+	})
 }
 
 func (s *Stage) begin(from proof.Key, ref proof.Ref) (*gathering, error) {

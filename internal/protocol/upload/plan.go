@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 )
 
@@ -18,12 +19,18 @@ func (u *Upload) plan() {
 	if len(members) == 0 {
 		return
 	}
+	if u.isDirect() {
+		for _, m := range members {
+			u.supplyRest(m)
+		}
+		return
+	}
 	// Among equals the earlier is chosen, so each block starts from another seat.
 	first := int(u.ref.Hash[0]) % len(members)
 	members = slices.Concat(members[first:], members[:first])
 	p := planner{Upload: u, members: members, load: make(map[*member]int), orders: make(map[*member]*wire.Gather)}
 	p.usualPace = slices.SortedFunc(slices.Values(members), func(a, b *member) int { return cmp.Compare(a.pace, b.pace) })[len(members)/2].pace
-	for index := range u.pieces {
+	for index := range u.all.All() {
 		p.place(index)
 	}
 	for _, m := range members {
@@ -46,14 +53,30 @@ const (
 func (u *Upload) countIn() {
 	able := slices.DeleteFunc(slices.Clone(u.members), func(m *member) bool { return m.state < willing })
 	slices.SortStableFunc(able, func(a, b *member) int { return cmp.Compare(a.backlog, b.backlog) })
-	// Those who take part may be lying, so a write that is taking long needs more of them.
-	wanted := u.genesis.Threshold + u.looks/(longestLooks/2)
 	for _, m := range able {
-		keepsUp := m.backlog <= 2*able[(len(able)-1)/2].backlog+wire.MaxPieces/2
-		needed := !u.saved && u.count(func(m *member) bool { return m.state == taking }) < wanted
-		if keepsUp || needed && (m.backlog <= deepBacklog || u.looks >= longestLooks) {
+		if _, keepsUp := u.room(m); keepsUp && m.backlog <= 2*able[(len(able)-1)/2].backlog+wire.MaxPieces/2 {
 			m.state = taking
 		}
+	}
+	// Those who take part may be lying, so a write that is taking long needs more of them.
+	wanted := u.genesis.Threshold + u.looks/(longestLooks/2) - u.count(func(m *member) bool {
+		return m.state == taking || m.state == drafted && m.supplying != 0 && u.Now().Before(u.heardBy)
+	})
+	inLine := false
+	for _, m := range able {
+		switch hasRoom, _ := u.room(m); {
+		case m.state == taking || wanted <= 0 || u.saved:
+		case !hasRoom:
+			inLine = true
+		case m.backlog <= deepBacklog || u.looks >= longestLooks:
+			m.state, wanted = taking, wanted-1
+		}
+	}
+	if inLine && wanted > 0 { // behind copies of our own, which would time out if they did not move
+		u.moved()
+	}
+	if u.count(func(m *member) bool { return m.state == willing }) > 0 { // nothing tells an upload when another has made room
+		u.planAt = u.Now().Add(patience / 10)
 	}
 }
 
@@ -70,65 +93,28 @@ func (p *planner) place(index int) {
 	holders := p.those(func(m *member) bool { return m.has.Has(index) && !p.discredited(m) })
 	var stranded []*member // those who cannot get it from a fellow
 	for _, m := range p.those(func(m *member) bool { return !(m.has | m.gathering).Has(index) && !m.awaits(index) }) {
-		var source *member
 		if untried := slices.DeleteFunc(slices.Clone(holders), func(o *member) bool { return m.failed[o].Has(index) }); len(untried) > 0 {
-			source = p.best(untried)
-		}
-		switch letDown := len(m.failed) > 0 && len(holders) > 0; {
-		case letDown && (source == nil || source.letDown > 0) && !m.supplying.Has(index) && p.canAfford() && !p.fewWithhold():
-			p.supply(m, index)
-		case source != nil:
-			p.order(m, source, index)
-		case !m.supplying.Has(index):
+			p.order(m, p.best(untried), index)
+		} else if !m.supplying.Has(index) {
 			stranded = append(stranded, m)
 		}
 	}
 	// The stranded may be lying. So they are sent the piece at once only if the write needs one of them. One copy serves them all.
 	needed := len(p.members)-len(stranded) < p.genesis.Threshold
-	for len(stranded) > 0 && (needed || p.canAfford()) && p.count(func(m *member) bool { return m.awaits(index) }) < p.copies(index) {
-		m := p.best(p.widen(stranded))
+	if len(stranded) > 0 && (needed || p.hasWaited()) && p.count(func(m *member) bool { return m.awaits(index) }) == 0 {
+		m := p.best(stranded)
 		p.supply(m, index)
-		stranded = slices.DeleteFunc(stranded, func(o *member) bool { return o == m })
-		p.load[m] += len(stranded)
+		p.load[m] += len(stranded) - 1
 	}
-}
-
-// copies returns to how many members at once to send a piece that none can pass on. In a short upload it takes
-// long to find that a member is late. So once a try has come to nothing, in whatever way, the next includes a member that is honest.
-func (p *planner) copies(index int) int {
-	tried := p.count(func(m *member) bool { return m.sent.Has(index) && !m.awaits(index) })
-	if tried == 0 || !p.short() {
-		return 1
-	}
-	return max(p.genesis.Faults()+1-tried, 1)
-}
-
-// widen leaves out the members that have been sent a piece, while those could all be liars.
-// So an honest member is among the first, to compare the others with.
-func (p *planner) widen(among []*member) []*member {
-	tried := func(m *member) bool { return m.sent != 0 }
-	if others := slices.DeleteFunc(slices.Clone(among), tried); len(others) > 0 && p.count(tried) <= p.genesis.Faults() {
-		return others
-	}
-	return among
-}
-
-// fewWithhold reports whether the members that have failed are few enough to be liars, and none has only said that it is busy.
-// The rest can then pass a piece on, so one more copy serves them all.
-func (p *planner) fewWithhold() bool {
-	failing := p.those(func(m *member) bool { return m.letDown > 0 })
-	return len(failing) <= p.genesis.Faults() && !slices.ContainsFunc(failing, func(m *member) bool { return len(m.accusers) == 0 })
 }
 
 // awaits reports whether a piece from the writer can be expected to reach m soon.
 func (m *member) awaits(index int) bool { return m.awaited() && m.supplying.Has(index) }
 
-// canAfford reports whether the writer should make up for the members' uplinks with its own.
-// That is so once it has waited for them for as long as its first copy took.
-// A writer on a slow line therefore gives them long, and one on a fast line does not.
-func (p *planner) canAfford() bool {
-	l := &p.line
-	return l.received > 0 && p.Now().Sub(l.firstAt) >= 2*l.perPiece*time.Duration(len(p.pieces)) || l.once == 0 && p.looks > 0
+// hasWaited reports whether the members have had as long to pass the pieces on as the writer's first copy took.
+func (p *planner) hasWaited() bool {
+	c := &p.first
+	return !c.doneAt.IsZero() && p.Now().Sub(c.doneAt) >= c.doneAt.Sub(c.since) || c.doneAt.IsZero() && p.looks > 0 && p.count((*member).awaited) == 0
 }
 
 func (p *planner) those(which func(*member) bool) []*member {
@@ -169,15 +155,24 @@ func (p *planner) order(m, source *member, index int) {
 	p.load[source]++
 }
 
-func (p *planner) supply(m *member, index int) {
-	l := &p.line
-	if l.once.Has(index) {
-		p.peers.Setbacks.Count(flow.Reuploaded)
+func (u *Upload) supply(m *member, index int) {
+	if u.first.once.Has(index) && !u.direct {
+		u.peers.Setbacks.Count(flow.Reuploaded)
 	}
-	l.once, l.firstAt = l.once|1<<index, cmp.Or(l.firstAt, p.Now())
+	if u.pieces == nil {
+		u.pieces = piece.Cut(u.blank, u.bytes)
+	}
+	u.noteSupply(m, 1<<index)
+	u.send(m, &wire.Supply{Index: index, Piece: *u.pieces[index]}, u.supplyTimeout)
+}
+
+func (u *Upload) noteSupply(m *member, pieces wire.PieceSet) {
+	if u.first.once == 0 {
+		u.first.since = u.Now()
+		u.line.begin(u.first.since)
+	}
 	if m.supplying == 0 {
-		m.late, m.movedAt = false, p.Now()
+		m.late, m.awaitedFrom = false, u.Now()
 	}
-	m.sent, m.supplying = m.sent|1<<index, m.supplying|1<<index
-	p.send(m, &wire.Supply{Index: index, Piece: *p.pieces[index]}, p.supplyTimeout)
+	u.first.once, m.sent, m.supplying = u.first.once|pieces, m.sent|pieces, m.supplying|pieces
 }

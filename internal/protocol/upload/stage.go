@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -61,18 +62,55 @@ type draft struct {
 	writers []proof.Key // the senders of its Draft, who alone may order it gathered
 	usedAt  time.Time
 
-	has    wire.PieceSet
-	hashes []proof.Hash
-	pieces [wire.MaxPieces][]byte // a piece does not change once it is in has
+	has     wire.PieceSet
+	hashes  []proof.Hash
+	pieces  [wire.MaxPieces][]byte // a piece does not change once it is in has
+	content *sharedBuffer          // all the pieces in one, if they came so
+	arrived chan struct{}          // is closed once the draft is whole
+	awaited bool                   // a proposal has waited for that
 
-	proofs []*proof.Proof // that are stored without these bytes
-	proven bool
+	proofs   []*proof.Proof // that are stored without these bytes
+	provenAt time.Time      // when the last of those came
+	proven   bool
+	dropped  bool
 }
 
 func (d *draft) whole() bool { return d.has == wire.FirstPieces(piece.Count(d.blank.Size)) }
 
-// lend passes the content of a whole draft to use, in memory that is reused afterwards.
+// borrow reports whether the draft is whole. If so, the caller must call lend once. It needs the stage's lock.
+func (d *draft) borrow() bool {
+	if d.content != nil {
+		d.content.users.Add(1)
+	}
+	return d.whole()
+}
+
+// A sharedBuffer goes back to the pool when the last of its users releases it.
+type sharedBuffer struct {
+	bytes []byte
+	users atomic.Int32
+}
+
+func newSharedBuffer(bytes []byte) *sharedBuffer {
+	b := &sharedBuffer{bytes: pool.Get(len(bytes))}
+	b.users.Store(1)
+	copy(b.bytes, bytes)
+	return b
+}
+
+func (b *sharedBuffer) release() {
+	if b.users.Add(-1) == 0 {
+		pool.Put(b.bytes)
+	}
+}
+
+// lend passes the content of a draft that has been borrowed to use, in memory that is reused afterwards.
 func (d *draft) lend(use func(content []byte)) {
+	if d.content != nil {
+		defer d.content.release()
+		use(d.content.bytes)
+		return
+	}
 	content := pool.Get(int(d.blank.Size))[:0]
 	defer pool.Put(content)
 	for _, piece := range d.pieces {
@@ -116,7 +154,7 @@ func (s *Stage) Open(from proof.Key, r *wire.Draft) (*wire.Staged, error) {
 		if !s.makeRoom(blank) {
 			return nil, errNoRoom
 		}
-		d = &draft{blank: blank, ref: ref, usedAt: s.Now()}
+		d = &draft{blank: blank, ref: ref, usedAt: s.Now(), arrived: make(chan struct{})}
 		s.drafts, s.pieces = append(s.drafts, d), s.pieces+piece.Count(blank.Size)
 	}
 	if !slices.Contains(d.writers, from) {
@@ -144,16 +182,68 @@ func (s *Stage) Supply(r *wire.Supply) (*wire.Staged, error) {
 	return &wire.Staged{Pieces: s.keep(d, r.Index, &own)}, nil
 }
 
+// Deliver takes a whole copy from a writer. It fails with [wire.ErrMissing] if the draft has yet to be opened.
+func (s *Stage) Deliver(r *wire.Deliver) (*wire.Staged, error) {
+	d := s.lookUp(wire.Blank(&r.Draft.Bid, &r.Draft.Change).Ref())
+	if d == nil {
+		return nil, errUnknown
+	}
+	if err := d.blank.CheckContent(r.Bytes); err != nil {
+		return nil, fmt.Errorf("%w: %w", wire.ErrInvalid, err)
+	}
+	content := newSharedBuffer(r.Bytes) // the request's memory will be reused
+	defer content.release()
+	return &wire.Staged{Pieces: s.fill(d, func() {
+		content.users.Add(1)
+		d.content, d.has = content, wire.FirstPieces(piece.Count(d.blank.Size))
+	})}, nil
+}
+
+// Arrival returns a channel that is closed once all the bytes of a proposal are here, or nil if they are here already or are not expected.
+// It returns one only once for each draft, which bounds the requests that wait.
+func (s *Stage) Arrival(p *proof.Proposal) <-chan struct{} {
+	if !InPieces(p.Size) {
+		return nil
+	}
+	ref := wire.Blank(&p.Bid, &p.Change).Ref()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d := s.find(ref); d != nil && !d.whole() && !d.awaited {
+		d.awaited = true
+		return d.arrived
+	}
+	return nil
+}
+
 // keep takes over a piece that has been checked, and returns all that the draft now has.
 func (s *Stage) keep(d *draft, index int, p *wire.Piece) wire.PieceSet {
+	return s.fill(d, func() {
+		if !d.has.Has(index) {
+			d.pieces[index], d.hashes = p.Bytes, p.Hashes
+			d.has |= 1 << index
+		}
+	})
+}
+
+// fill calls add under the lock unless the draft is whole, and returns all that the draft then has.
+func (s *Stage) fill(d *draft, add func()) wire.PieceSet {
 	s.mu.Lock()
-	if !d.has.Has(index) {
-		d.pieces[index], d.hashes = p.Bytes, p.Hashes
-		d.has |= 1 << index
+	if d.dropped {
+		s.mu.Unlock()
+		return 0
+	}
+	if !d.whole() {
+		if add(); d.whole() {
+			close(d.arrived)
+		}
 	}
 	has, waiting := d.has, []*proof.Proof(nil)
 	if d.usedAt = s.Now(); d.whole() && len(d.proofs) > 0 {
 		waiting, d.proofs = d.proofs, nil
+		for range waiting {
+			d.borrow()
+		}
+		s.dropIfSpent(d)
 	}
 	s.mu.Unlock()
 	for _, p := range waiting {
@@ -178,6 +268,11 @@ func (s *Stage) piece(r *wire.FetchStaged) (*wire.Piece, error) {
 	if d == nil || !d.has.Has(r.Index) {
 		return nil, errUnknown
 	}
+	if d.pieces[r.Index] == nil {
+		for i, p := range piece.Cut(d.blank, slices.Clone(d.content.bytes)) {
+			d.pieces[i], d.hashes = p.Bytes, p.Hashes
+		}
+	}
 	return &wire.Piece{Proposal: *d.blank, Hashes: d.hashes, Bytes: d.pieces[r.Index]}, nil
 }
 
@@ -190,7 +285,7 @@ func (s *Stage) Lend(p *proof.Proposal, use func(content []byte)) bool {
 	ref := wire.Blank(&p.Bid, &p.Change).Ref()
 	s.mu.Lock()
 	d := s.find(ref)
-	whole := d != nil && d.whole()
+	whole := d != nil && d.borrow()
 	s.mu.Unlock()
 	if whole {
 		d.lend(use)
@@ -207,14 +302,15 @@ func (s *Stage) Proven(p *proof.Proof, held bool) {
 	ref := wire.Blank(&p.Proposal.Bid, &p.Proposal.Change).Ref()
 	s.mu.Lock()
 	d := s.find(ref)
-	whole := d != nil && d.whole()
+	completes := d != nil && !held && d.borrow()
 	if d != nil {
-		if d.proven = true; !whole && !held && !d.isFor(p.Proposal.Revision) {
-			d.proofs = append(d.proofs, p)
+		if d.proven = true; !d.whole() && !held && !d.isFor(p.Proposal.Revision) {
+			d.proofs, d.provenAt = append(d.proofs, p), s.Now()
 		}
+		s.dropIfSpent(d)
 	}
 	s.mu.Unlock()
-	if whole && !held {
+	if completes {
 		d.lend(func(content []byte) { s.Complete(p, content) })
 	}
 }
@@ -224,6 +320,11 @@ func (s *Stage) Has(request wire.Message) bool {
 	switch r := request.(type) {
 	case *wire.Draft:
 		return s.lookUp(wire.Blank(&r.Bid, &r.Change).Ref()) != nil
+	case *wire.Deliver:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		d := s.find(wire.Blank(&r.Draft.Bid, &r.Draft.Change).Ref())
+		return d != nil && d.whole()
 	case *wire.Supply:
 		_, err := s.piece(&wire.FetchStaged{Ref: r.Piece.Proposal.Ref(), Index: r.Index})
 		return err == nil
@@ -236,7 +337,7 @@ func (s *Stage) Sweep() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range slices.Clone(s.drafts) {
-		if idle := s.Now().Sub(d.usedAt); idle > forgottenAfter || d.proven && idle > provenFor {
+		if idle := s.Now().Sub(d.usedAt); idle > forgottenAfter || d.proven && len(d.proofs) == 0 && idle > provenFor {
 			s.drop(d)
 		}
 	}
@@ -293,7 +394,17 @@ func (s *Stage) makeRoom(blank *proof.Proposal) bool {
 	return true
 }
 
+// dropIfSpent drops a proven draft that came whole from its only writer, since no fellow will ask for that.
+func (s *Stage) dropIfSpent(d *draft) {
+	if d.proven && d.content != nil && len(d.writers) == 1 {
+		s.drop(d)
+	}
+}
+
 func (s *Stage) drop(d *draft) {
+	if d.dropped = true; d.content != nil {
+		d.content.release()
+	}
 	s.drafts = slices.DeleteFunc(s.drafts, func(o *draft) bool { return o == d })
 	s.pieces -= piece.Count(d.blank.Size)
 }

@@ -121,3 +121,38 @@ func TestOnlyFellowMembersAreServedThePiecesOfADraft(t *testing.T) {
 		}
 	}
 }
+
+func TestAWholeCopyEndsTheWaitOfItsProposalAndCompletesItsProof(t *testing.T) {
+	var stored []byte
+	s, d := newStage(func(_ *proof.Proof, b []byte) { stored = bytes.Clone(b) }), draftFor(self, proof.NewSecret(), "atlas", len(content))
+	proven := &proof.Proof{Proposal: proof.Proposal{Bid: d.Bid, Change: d.Change}}
+	if _, err := s.Deliver(&wire.Deliver{Draft: *d, Bytes: content}); !errors.Is(err, wire.ErrMissing) || s.Arrival(&proven.Proposal) != nil {
+		t.Fatalf("a copy with no draft: %v", err)
+	}
+	if _, err := s.Open(sender, d); err != nil {
+		t.Fatal(err)
+	}
+	arrived := s.Arrival(&proven.Proposal)
+	if s.Arrival(&proven.Proposal) != nil {
+		t.Error("a second proposal may wait")
+	}
+	if s.Proven(proven, false); !s.Arriving(proven.Proposal.Ref()) {
+		t.Error("repair would fetch the copy that is on its way")
+	}
+	for _, wrong := range [][]byte{nil, content[1:], make([]byte, len(content))} {
+		if _, err := s.Deliver(&wire.Deliver{Draft: *d, Bytes: wrong}); !errors.Is(err, wire.ErrInvalid) || stored != nil {
+			t.Fatalf("%d other bytes: %v", len(wrong), err)
+		}
+	}
+	if staged, err := s.Deliver(&wire.Deliver{Draft: *d, Bytes: content}); err != nil || staged.Pieces.Len() != 3 || !bytes.Equal(stored, content) {
+		t.Fatalf("%d bytes were stored: %+v, %v", len(stored), staged, err)
+	}
+	select {
+	case <-arrived:
+	default:
+		t.Error("the proposal is still waiting")
+	}
+	if s.Has(d) {
+		t.Error("the copy is still in memory")
+	}
+}

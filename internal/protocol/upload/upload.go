@@ -1,8 +1,8 @@
-// Package upload gets the bytes of a large write to a cohort, while the writer sends each of them once.
+// Package upload gets the bytes of a large write to a cohort.
 //
-// The writer announces the write with a draft, and deals its pieces among the members that answer. Then it tells
-// each member to gather the other pieces from its fellows. Only when t members say that they have them all does it
-// sign a proposal, which carries no bytes. So a writer that loses a race, or whose term ends, uploads nothing again.
+// The writer announces the write with a draft. If its [Line] has room, it sends every member a whole copy. Otherwise
+// it sends each byte once: it deals the pieces among the members that answer, and tells each member to gather the others
+// from its fellows. The proposal carries no bytes. So a writer that loses a race, or whose term ends, uploads nothing again.
 //
 // Nothing here is trusted, or bears on what is saved. Every piece proves itself against the draft, and a member votes
 // only once it has the proposal and all of its bytes on disk. A member that withholds its pieces, or lies about what
@@ -13,12 +13,13 @@ package upload
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/fetch"
+	"lanternpost.org/lanternpost/internal/protocol/gather"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -29,12 +30,14 @@ const (
 	// patience is how long pieces may fail to come before they are sought elsewhere. It is TCP's least
 	// retransmission timeout (RFC 6298), for the same reason: to ask twice on a line that is only full makes it fuller.
 	patience = time.Second
-	// firstPieceWithin is for an upload that has nothing to compare a member with. A client
-	// keeps about four seconds of writes on its line, so a piece that takes longer is held up by its member.
-	firstPieceWithin = 5 * time.Second
+	// deliverTimeout is for a whole copy that does not move. A client keeps about four seconds of writes on its line.
+	deliverTimeout = 5 * time.Second
 	// gatherTimeout is for an order, during which nothing moves on the writer's own line. A member
 	// on the slowest line, 1 Mbit/s, gathers two of the largest blocks in that time.
 	gatherTimeout = 20 * time.Second
+	// A writer whose line is full has a busy source asked again up to busyTries times, before it sends the piece again
+	// itself. All its fellows ask a source at once, so even an idle one may turn some of them away for a moment.
+	busyTries = 4
 	// wholeBytes is the most that a writer sends to every member itself, which saves three round trips.
 	// Seven such proposals fit in the queue of a slow line, so they can leave together with no congestion control.
 	wholeBytes = 8 << 10
@@ -46,10 +49,11 @@ func InPieces(size uint32) bool { return size > wholeBytes }
 // ErrTooFew says that fewer than t members are left who could get the bytes.
 var ErrTooFew = errors.New("too few members are taking the bytes")
 
-// Progress tells a write's caller what its transport cannot see. Either function may be nil.
+// Progress tells a write's caller what its transport cannot see. Any function may be nil.
 type Progress struct {
-	Sent  func()                // the first copy has left
-	Moved func(since time.Time) // members have been gathering pieces since then
+	Sent   func()                // most of the first copy has left
+	Direct func()                // from now on, every member is sent a copy
+	Moved  func(since time.Time) // members have been gathering pieces since then
 }
 
 // An Upload is the writer's side. It is a link that wraps the write's own, and sees every answer
@@ -57,33 +61,44 @@ type Progress struct {
 type Upload struct {
 	rpc.Link
 	Progress
+	// Bulk says that the writer has as many more blocks as its line will take, so that further copies would hold those up.
+	Bulk bool
 
-	peers    *flow.Peers
-	genesis  *proof.Genesis
-	ref      proof.Ref
-	pieces   []*wire.Piece
-	all      wire.PieceSet
-	members  []*member
-	requests map[wire.Message]*member // ours that are unanswered
-	line     line
-	refusal  error // the latest
-	saved    bool
+	peers         *flow.Peers
+	genesis       *proof.Genesis
+	line          *Line
+	blank         *proof.Proposal
+	ref           proof.Ref
+	bytes         []byte
+	pieces        []*wire.Piece // nil until one is needed
+	all           wire.PieceSet
+	members       []*member
+	requests      map[wire.Message]*member // ours that are unanswered
+	first         firstCopy
+	direct        bool          // see isDirect
+	load          int           // what it has added to the line's
+	usualCopy     time.Duration // how long the median member took over a whole copy, once that is known
+	credited      int           // the bytes that it has told the line of
+	rounds        int           // of drafts
+	refusal       error         // the latest
+	gatheringTook time.Duration // from then until t had every piece
+	saved         bool
 
 	// These are set anew for each round of drafts.
 	beganAt        time.Time
-	planAt, lookAt time.Time // zero if there is nothing to plan, and until Start
+	planAt, lookAt time.Time     // zero if there is nothing to plan, and until Start
+	usual          time.Duration // what it took to serve all but the members that a quorum can do without
+	heardBy        time.Time     // when the members who are only far away should have answered
 	looks          int
 	supplyTimeout  time.Duration // without progress
 	movedAt        time.Time     // when Moved was last told
 }
 
-// A line is what an upload has seen of the writer's own.
-type line struct {
-	received int           // pieces, counting repeats
-	once     wire.PieceSet // those that have been sent
-	firstAt  time.Time     // when a piece was first sent
-	perPiece time.Duration // that the first copy took
-	measured bool          // those who are still to receive it may all be liars, so perPiece can only fall
+// A firstCopy is how an upload's pieces have fared on their way from the writer.
+type firstCopy struct {
+	once          wire.PieceSet // the pieces that have been sent
+	received      int           // how many have been acknowledged, counting repeats
+	since, doneAt time.Time     // when the first was sent, and when as many had been acknowledged as the block has
 }
 
 // A member is what the writer has been told by one member, and has asked of it.
@@ -96,15 +111,18 @@ type member struct {
 	pace, queue time.Duration // of its uplink
 	backlog     int           // the pieces of other writes that it was waiting for
 
-	has       wire.PieceSet
-	sent      wire.PieceSet // by us, whatever came of it
-	supplying wire.PieceSet // on their way from us
-	gathering wire.PieceSet // on their way from its fellows
-	movedAt   time.Time     // when it was first sent those, or last received one after the first copy while many were awaited
-	late      bool          // it is taking far longer than the others to receive ours
-	polled    bool          // a question about its progress is unanswered
+	has         wire.PieceSet
+	sent        wire.PieceSet // by us, whatever came of it
+	supplying   wire.PieceSet // on their way from us
+	gathering   wire.PieceSet // on their way from its fellows
+	received    int           // the bytes from us that it has acknowledged
+	wholeAt     time.Time     // when it was sent a whole copy, if that is unanswered
+	awaitedFrom time.Time     // since when some of ours have been on their way to it
+	late        bool          // it is taking far longer than the others to receive ours
+	polled      bool          // a question about its progress is unanswered
 
 	failed   map[*member]wire.PieceSet // what it could not get from each fellow
+	putOff   [wire.MaxPieces]int       // how often a fellow was too busy to give it each piece
 	accusers []*member                 // those whom it failed without saying that it was busy
 	letDown  int                       // how many orders have failed that named it as a source
 }
@@ -119,39 +137,47 @@ const (
 )
 
 // New returns an upload of the bytes that a change names.
-func New(link rpc.Link, peers *flow.Peers, genesis *proof.Genesis, bid *proof.Bid, change *proof.Change, bytes []byte) *Upload {
+func New(link rpc.Link, line *Line, peers *flow.Peers, genesis *proof.Genesis, bid *proof.Bid, change *proof.Change, bytes []byte) *Upload {
 	blank := wire.Blank(bid, change)
-	pieces := piece.Cut(blank, bytes)
+	load := genesis.CohortSize * len(bytes)
+	line.addLoad(link.Now(), load)
+	line.enqueue(link.Now(), relayedCopies*len(bytes))
 	return &Upload{
-		Link: link, peers: peers, genesis: genesis, ref: blank.Ref(), pieces: pieces, all: wire.FirstPieces(len(pieces)),
+		Link: link, peers: peers, genesis: genesis, line: line, load: load,
+		blank: blank, ref: blank.Ref(), bytes: bytes, all: wire.FirstPieces(piece.Count(change.Size)),
 		requests: make(map[wire.Message]*member),
 	}
 }
 
 // Of reports whether the upload is of the bytes that a change names.
-func (u *Upload) Of(change *proof.Change) bool { return u.pieces[0].Proposal.Content == change.Content }
+func (u *Upload) Of(change *proof.Change) bool { return u.blank.Content == change.Content }
 
 // Restart is called before drafts are sent through the upload. Only the members that answer those take part from then on.
 func (u *Upload) Restart() {
 	for _, m := range u.members {
 		m.state, m.draft, m.recalled = out, nil, 0
 	}
-	u.looks = 0
+	u.looks, u.usual, u.rounds = 0, 0, u.rounds+1
 	u.beganAt, u.movedAt, u.planAt, u.lookAt = u.Now(), u.Now(), time.Time{}, time.Time{}
 }
 
 // Start is called once t members have taken the draft. The pieces move while Next is waiting.
 func (u *Upload) Start() {
+	u.heardBy = u.Now().Add(u.Now().Sub(u.beganAt))
 	u.lookAt, u.supplyTimeout = u.Now().Add(patience), 2*patience+4*u.Now().Sub(u.beganAt)
 	u.planSoon()
 }
 
 // Finish goes on until every member has the bytes, for as long again as the write has taken and a little more.
-// Whatever a member lacks then, it fetches whole by repair.
+// Whatever a member lacks then, it fetches whole by repair. It closes the upload.
 func (u *Upload) Finish() {
-	u.saved = true
+	defer u.Close()
+	if u.saved = true; !u.direct {
+		u.line.relay(u.gatheringTook)
+	}
+	u.unload()
 	until := u.Now().Add(u.Now().Sub(u.beganAt) + 2*patience)
-	for u.count(func(m *member) bool { return m.state != willing && u.Expects(m.ID) }) > 0 {
+	for u.count(func(m *member) bool { return (m.state != willing || u.direct) && u.Expects(m.ID) }) > 0 {
 		if _, ok := u.Next(until); !ok {
 			return
 		}
@@ -183,16 +209,24 @@ func (u *Upload) Ask(to proof.Contact, request wire.Message, timeout time.Durati
 			m = new(member)
 			u.members = append(u.members, m)
 		}
+		if !slices.Equal(m.Addrs, to.Addrs) { // what is on its way may have gone to a false address
+			maps.DeleteFunc(u.requests, func(_ wire.Message, asked *member) bool { return asked == m })
+			u.settle(m)
+			m.supplying, m.gathering, m.polled = 0, 0, false
+		}
 		m.Contact, m.state, m.draft, u.requests[request] = to, drafted, draft, m
 	}
 	u.Link.Ask(to, request, timeout)
+	if rpc.Is[*wire.Draft](request) && u.count(func(m *member) bool { return m.draft != nil }) == u.genesis.CohortSize {
+		u.lead()
+	}
 }
 
 // Next implements [rpc.Link]. It returns the answers to the upload's own requests too.
 func (u *Upload) Next(until time.Time) (rpc.Answer, bool) {
 	for {
 		u.pursue()
-		wake := fetch.Sooner(u.planAt, u.lookAt)
+		wake := gather.Sooner(u.planAt, u.lookAt)
 		if wake.IsZero() || until.Before(wake) {
 			wake = until
 		}
@@ -217,7 +251,9 @@ func (u *Upload) pursue() {
 	}
 	if !u.planAt.IsZero() && !now.Before(u.planAt) {
 		u.planAt = time.Time{}
-		u.plan()
+		if u.plan(); u.usual == 0 && u.awaitsFew() {
+			u.usual = now.Sub(u.beganAt)
+		}
 	}
 }
 
@@ -226,10 +262,10 @@ func (u *Upload) pursue() {
 func (u *Upload) planSoon() {
 	switch now := u.Now(); {
 	case u.lookAt.IsZero():
-	case u.count(func(m *member) bool { return m.state == drafted && u.line.received == 0 || m.awaited() }) == 0:
+	case u.direct, u.count(func(m *member) bool { return m.state == drafted && u.first.received == 0 || m.awaited() }) == 0:
 		u.planAt = now
 	default:
-		u.planAt = fetch.Sooner(u.planAt, now.Add(min(now.Sub(u.beganAt)/4, patience/10)))
+		u.planAt = gather.Sooner(u.planAt, now.Add(min(now.Sub(u.beganAt)/4, patience/10)))
 	}
 }
 
@@ -237,17 +273,9 @@ func (u *Upload) planSoon() {
 func (m *member) awaited() bool { return m.state == taking && m.supplying != 0 && !m.late }
 
 // look finds the members that are late in receiving our pieces, and asks those that are gathering or behind how far they have got.
-// A member is late once it has taken three times as long as the others. If more would be than a quorum can do without, the cause is our own line.
 func (u *Upload) look() {
-	few, allowed := u.awaitsFew(), firstPieceWithin
-	if u.line.received > 0 {
-		allowed = max(3*u.line.perPiece*time.Duration(len(u.pieces)), 2*patience)
-	}
-	if u.short() {
-		allowed = min(allowed, firstPieceWithin)
-	}
 	for _, m := range u.members {
-		if few && m.awaited() && u.Now().Sub(m.movedAt) > allowed {
+		if u.isLate(m) {
 			m.late = true
 			u.peers.Shun(m.ID, u.Now())
 		}
@@ -256,6 +284,12 @@ func (u *Upload) look() {
 			u.send(m, &wire.Gather{Ref: u.ref}, 2*patience)
 		}
 	}
+}
+
+// isLate is the one rule for giving up on the pieces that are on their way to a member. They may take twice as long as the drafts
+// and the others' pieces did together, and two seconds more. If more members are awaited than a quorum can do without, the cause is our own line.
+func (u *Upload) isLate(m *member) bool {
+	return !u.direct && m.awaited() && u.awaitsFew() && u.Now().Sub(m.awaitedFrom) > 2*(u.usual+patience)
 }
 
 // recall sends the draft again to the members that are out, since they may be well by now, and those who are in may be liars.
@@ -275,9 +309,6 @@ func (u *Upload) recall() {
 
 // awaitsFew reports whether a quorum could do without all the members that our pieces have yet to reach.
 func (u *Upload) awaitsFew() bool { return u.count((*member).awaited) <= u.spare() }
-
-// short reports whether the pieces are so few that liars may be dealt them all. Their times then say nothing of our line.
-func (u *Upload) short() bool { return len(u.pieces) <= u.genesis.Faults() }
 
 func (u *Upload) send(m *member, request wire.Message, timeout time.Duration) {
 	u.requests[request] = m
@@ -304,27 +335,39 @@ func (u *Upload) take(a rpc.Answer) {
 		return
 	}
 	staged, err := rpc.As[*wire.Staged](a)
+	if rpc.Is[*wire.Deliver](a.Request) {
+		u.settle(m)
+	}
 	if r, ok := a.Request.(*wire.Draft); ok && r != m.draft && (err != nil || m.draft == nil || m.state >= willing) {
 		return // a recall, or the draft of an earlier round, can only bring in a member that has a seat
 	}
 	if err != nil {
 		m.state, u.refusal, staged = out, a.Err, new(wire.Staged)
 	}
+	if done, _ := u.Done(); !done && !u.first.doneAt.IsZero() {
+		u.gatheringTook = u.Now().Sub(u.first.doneAt)
+	}
 	gained := staged.Pieces & u.all &^ m.has
 	m.has |= gained
 	switch r := a.Request.(type) {
 	case *wire.Draft:
+		if err == nil && (u.rounds > 1 || r != m.draft) { // the answer to a first draft may be older than that to the bytes
+			m.has = staged.Pieces & u.all
+		}
 		if err == nil {
-			m.state, m.has, m.failed = willing, staged.Pieces&u.all, nil
+			m.state, m.failed = willing, nil
 			m.pace, m.queue, m.backlog = staged.Pace, staged.Queue, int(min(staged.Backlog, math.MaxUint16))
 		}
-	case *wire.Supply:
-		if u.line.received >= len(u.pieces) && !u.awaitsFew() {
-			m.movedAt = u.Now()
+	case *wire.Deliver:
+		if m.supplying = 0; m.has == u.all {
+			u.received(m, u.all)
+		} else {
+			m.state = out
 		}
+	case *wire.Supply:
 		if m.supplying &^= 1 << r.Index; !m.has.Has(r.Index) {
 			m.state = out
-		} else if u.received(); m.supplying != 0 {
+		} else if u.received(m, 1<<r.Index); m.supplying != 0 {
 			return // the rest of its stripe is close behind
 		}
 		m.late = false
@@ -337,25 +380,30 @@ func (u *Upload) take(a rpc.Answer) {
 		}
 		u.gathered(m, r.Stripes, staged.Refused)
 		// A member gives up on an order that does not move, so those who are still at it are in line behind other writes.
-		if u.Moved != nil && (gained != 0 || u.count(func(m *member) bool { return m.state == taking && m.gathering != 0 && !m.polled }) > u.genesis.Faults()) {
-			u.Moved(u.movedAt)
-			u.movedAt = u.Now()
+		if gained != 0 || u.count(func(m *member) bool { return m.state == taking && m.gathering != 0 && !m.polled }) > u.genesis.Faults() {
+			u.moved()
 		}
 	}
 	u.planSoon()
 }
 
-// received notes that one of our pieces has reached a member.
-func (u *Upload) received() {
-	l := &u.line
-	if l.received++; l.received <= len(u.pieces) {
-		if took := u.Now().Sub(l.firstAt) / time.Duration(l.received); !l.measured || took < l.perPiece {
-			l.perPiece = took
-		}
-		l.measured = l.measured || u.awaitsFew()
+func (u *Upload) moved() {
+	if u.Moved != nil {
+		u.Moved(u.movedAt)
 	}
-	if l.received == len(u.pieces) && u.Sent != nil {
+	u.movedAt = u.Now()
+}
+
+// received notes that some of our pieces have reached a member.
+func (u *Upload) received(m *member, pieces wire.PieceSet) {
+	u.measure(m, pieces)
+	if u.first.received += pieces.Len(); u.first.received >= u.all.Len() && u.first.doneAt.IsZero() {
+		u.first.doneAt = u.Now()
+	}
+	// The last pieces may be on a connection that is starved, and the line would be idle if the next write waited for those.
+	if u.Sent != nil && (!u.first.doneAt.IsZero() || 2*u.first.received >= u.all.Len() && u.awaitsFew()) {
 		u.Sent()
+		u.Sent = nil
 	}
 }
 
@@ -367,17 +415,30 @@ func (u *Upload) gathered(m *member, order []wire.Stripe, refused wire.PieceSet)
 		if lacking == 0 || m.state == out {
 			continue
 		}
+		source.letDown++
+		if u.Bulk {
+			lacking &^= m.excuse(lacking & refused)
+		}
 		if m.failed == nil {
 			m.failed = make(map[*member]wire.PieceSet)
 		}
 		m.failed[source] |= lacking
-		source.letDown++
 		if lacking&^refused != 0 && !slices.Contains(source.accusers, m) {
 			if source.accusers = append(source.accusers, m); u.discredited(source) {
 				u.peers.Shun(source.ID, u.Now())
 			}
 		}
 	}
+}
+
+// excuse notes that a member's sources were too busy for some pieces, and returns those that it may ask them for again.
+func (m *member) excuse(refused wire.PieceSet) (again wire.PieceSet) {
+	for index := range refused.All() {
+		if m.putOff[index]++; m.putOff[index] <= busyTries {
+			again |= 1 << index
+		}
+	}
+	return again
 }
 
 // discredited reports whether a member has had no excuse for failing more of its fellows than can be lying.

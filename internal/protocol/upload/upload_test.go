@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/upload"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -19,8 +20,10 @@ type puppet struct {
 	dead      bool          // it answers nothing
 	deaf      bool          // it answers the draft, and then nothing
 	trickles  bool          // it takes a minute to receive a piece
+	hasty     bool          // it acknowledges a piece before that has left
 	withholds bool          // it gives its fellows nothing
 	busy      bool          // it says that it has no uplink to spare for them
+	balks     int           // it says so only to this many orders
 	boasts    bool          // it says that it has everything, and gives its fellows nothing
 	pleads    bool          // it says that its fellows give it nothing
 	dawdles   time.Duration // over each piece that it receives
@@ -43,7 +46,7 @@ func play(t *testing.T, perPiece time.Duration, cohort *[7]puppet) (int, time.Du
 	return playPieces(t, wire.MaxPieces, perPiece, cohort)
 }
 
-func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]puppet) (int, time.Duration) {
+func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]puppet, options ...func(*upload.Upload)) (int, time.Duration) {
 	t.Helper()
 	sent := 0
 	var link *rpctest.Link
@@ -52,17 +55,25 @@ func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]pup
 		p, delay := &cohort[to.ID[0]], hop
 		var refused wire.PieceSet
 		switch r := request.(type) {
-		case *wire.Supply:
+		case *wire.Supply, *wire.Deliver:
+			carried := wire.FirstPieces(pieces)
+			if r, ok := r.(*wire.Supply); ok {
+				carried = 1 << r.Index
+			}
+			n := carried.Len()
 			if idleAt.Before(link.Now()) {
 				idleAt = link.Now()
 			}
-			idleAt, sent, p.supplied = idleAt.Add(perPiece), sent+1, p.supplied+1
-			p.has, delay = p.has|1<<r.Index, delay+idleAt.Sub(link.Now())+p.slow
+			idleAt, sent, p.supplied = idleAt.Add(perPiece*time.Duration(n)), sent+n, p.supplied+n
+			p.has, delay = p.has|carried, delay+idleAt.Sub(link.Now())+p.slow
+			if p.hasty {
+				delay = time.Millisecond
+			}
 			if p.trickles {
 				delay = time.Minute
 			}
 			if p.dawdles > 0 {
-				p.idleAt = link.Now().Add(max(p.idleAt.Sub(link.Now()), 0) + p.dawdles)
+				p.idleAt = link.Now().Add(max(p.idleAt.Sub(link.Now()), 0) + p.dawdles*time.Duration(n))
 				delay = p.idleAt.Sub(link.Now())
 			}
 			if p.drops {
@@ -70,7 +81,8 @@ func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]pup
 			}
 		case *wire.Gather:
 			for _, stripe := range r.Stripes {
-				if source := &cohort[stripe.Member[0]]; source.busy {
+				if source := &cohort[stripe.Member[0]]; source.busy || source.balks > 0 {
+					source.balks--
 					refused |= stripe.Pieces
 				} else if !source.withholds && !source.boasts && !source.deaf && !p.pleads {
 					p.has |= source.has & stripe.Pieces
@@ -92,7 +104,10 @@ func playPieces(t *testing.T, pieces int, perPiece time.Duration, cohort *[7]pup
 	link.Moving = true
 	began, bytes := link.Now(), make([]byte, pieces*wire.PieceBytes)
 	change := &proof.Change{Size: uint32(len(bytes)), Content: proof.ContentRoot(bytes)}
-	u := upload.New(link, flow.NewPeers(8), &proof.Genesis{CohortSize: 7, Threshold: 5}, new(proof.Bid), change, bytes)
+	u := upload.New(link, new(upload.Line), flow.NewPeers(8), &proof.Genesis{CohortSize: 7, Threshold: 5}, new(proof.Bid), change, bytes)
+	for _, set := range options {
+		set(u)
+	}
 	u.Restart()
 	for seat := range cohort {
 		u.Ask(proof.Contact{ID: proof.Key{byte(seat)}}, new(wire.Draft), 5*time.Second)
@@ -142,14 +157,14 @@ func TestASlowWriterSendsEachPieceOnceAndLiarsCostAtMostTheirShare(t *testing.T)
 
 // The members report in any order, so it is a while before more have accused a liar than can be lying.
 // A liar's share is three pieces at most. They may be sent once more to the other liar, and once to an honest member.
-func TestLiarsWhoWithholdCostAFastWriterOnlyOneMoreCopyForTheHonest(t *testing.T) {
+func TestLiarsWhoWithholdCostOnlyOneMoreCopyForTheHonest(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 300 {
 		var cohort [7]puppet
 		for i, seat := range random.Perm(7) {
 			cohort[seat] = puppet{withholds: i < 2, lag: time.Duration(random.IntN(8)) * hop, slow: time.Duration(random.IntN(4)) * hop}
 		}
-		sent, _ := play(t, time.Millisecond, &cohort)
+		sent, _ := play(t, 25*time.Millisecond, &cohort) // about 20 Mbit/s
 		honest := 0
 		for _, p := range cohort {
 			if !p.withholds {
@@ -162,6 +177,26 @@ func TestLiarsWhoWithholdCostAFastWriterOnlyOneMoreCopyForTheHonest(t *testing.T
 	}
 }
 
+func TestAFastWriterSuppliesEveryMemberAndWaitsForNoLiar(t *testing.T) {
+	for _, liar := range []puppet{{}, {dead: true}, {deaf: true}, {trickles: true}, {withholds: true}, {boasts: true}, {drops: true}} {
+		cohort := [7]puppet{1: liar, 4: liar}
+		if sent, took := play(t, 100*time.Microsecond, &cohort); sent > 7*wire.MaxPieces || cohort[0].supplied != wire.MaxPieces || took > 6*hop {
+			t.Errorf("with two of %+v, %d pieces were sent in %v, and %d to the first member", liar, sent, took, cohort[0].supplied)
+		}
+	}
+}
+
+func TestLiarsWhoAcknowledgeEarlyCannotMakeASlowLineLookFast(t *testing.T) {
+	const perPiece = 25 * time.Millisecond
+	for seat := 1; seat < 7; seat++ {
+		cohort := [7]puppet{{hasty: true}}
+		cohort[seat].hasty = true
+		if sent, _ := play(t, perPiece, &cohort); sent > wire.MaxPieces {
+			t.Errorf("with liars in seats 0 and %d, %d pieces were sent", seat, sent)
+		}
+	}
+}
+
 func TestAFastWriterMakesUpForMembersWithNoUplinkToSpare(t *testing.T) {
 	for _, p := range []puppet{{busy: true}, {withholds: true}} {
 		if _, took := play(t, time.Millisecond, &[7]puppet{p, p, p, p, p, p, p}); took > 3*time.Second {
@@ -170,9 +205,20 @@ func TestAFastWriterMakesUpForMembersWithNoUplinkToSpare(t *testing.T) {
 	}
 }
 
+func TestAWriterWithAFullLineHasABusySourceAskedAgainButNotForLong(t *testing.T) {
+	const perPiece = 25 * time.Millisecond
+	bulk := func(u *upload.Upload) { u.Bulk = true }
+	if sent, _ := playPieces(t, wire.MaxPieces, perPiece, &[7]puppet{{balks: 12}, {balks: 12}, {balks: 12}}, bulk); sent > wire.MaxPieces {
+		t.Errorf("%d pieces were sent", sent)
+	}
+	if _, took := playPieces(t, wire.MaxPieces, perPiece, &[7]puppet{{busy: true}, {busy: true}}, bulk); took > 3*time.Second {
+		t.Errorf("two liars who plead busy made it take %v", took)
+	}
+}
+
 func TestASlowMemberIsNoSourceAndOneThatIsBehindTakesPartOnlyIfItIsNeeded(t *testing.T) {
 	cohort := [7]puppet{0: {pace: time.Second}, 1: {backlog: 100}}
-	if play(t, time.Millisecond, &cohort); cohort[0].supplied > 0 || cohort[0].has.Len() < wire.MaxPieces || cohort[1].has != 0 {
+	if play(t, 100*time.Millisecond, &cohort); cohort[0].supplied > 0 || cohort[0].has.Len() < wire.MaxPieces || cohort[1].has != 0 {
 		t.Errorf("the slow member and the one that is behind: %+v", cohort[:2])
 	}
 	cohort = [7]puppet{1: {backlog: 100}, 2: {dead: true}, 3: {boasts: true}}
@@ -208,6 +254,7 @@ func TestALiarThatPleadsCannotTakeItsTimeOverEveryPiece(t *testing.T) {
 
 // Each liar stays just within some limit, or lets it pass. The honest members may look busier, so that the liars are chosen first.
 func TestNoTwoLiarsHoldUpAnUploadForAsLongAsAClientWaits(t *testing.T) {
+	slow.EvenIfShort(t)
 	liars := []puppet{{deaf: true}, {trickles: true}, {withholds: true}, {boasts: true}}
 	for _, d := range []time.Duration{1900, 2900, 4900, 5900, 8000} {
 		d *= time.Millisecond

@@ -38,8 +38,9 @@ type Machine interface {
 	// Apply carries out a block. After a restart it sees again, in order,
 	// the blocks since the snapshot that it was given.
 	Apply(Block) Outcome
-	// Snapshot returns the state, in the same bytes at every steward.
-	Snapshot() []byte
+	// Snapshot fixes the state as it is now. The function that it returns gives that state in pieces,
+	// which are the same bytes at every steward. It is called once, while later blocks are applied.
+	Snapshot() func() [][]byte
 	// Restore replaces the state. An empty snapshot is the state at genesis.
 	Restore(snapshot []byte) error
 
@@ -106,6 +107,7 @@ type Engine struct {
 	Config
 	machine     Machine
 	checkpoints checkpoints
+	saving      sync.Mutex // held while a checkpoint is written
 	outbox      outbox
 	clock       runningClock
 	book        atomic.Pointer[book] // after the last block applied
@@ -203,6 +205,7 @@ func (e *Engine) runOnce(parent context.Context) error {
 		return err
 	}
 	defer d.close()
+	defer app.saves.Wait()
 	e.attach(d, nil)
 	defer e.attach(nil, nil)
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -28,7 +29,7 @@ type disk struct {
 	dir    string
 	dbs    map[string]dbm.DB
 	signer *privval.FilePV
-	retain int64 // blocks below this height may be pruned
+	retain atomic.Int64 // blocks below this height may be pruned
 
 	lostLock bool // it may have had a lock on the block of its last vote, and CometBFT would not know
 }

@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -19,6 +19,8 @@ import (
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/state"
+
+	"lanternpost.org/lanternpost/internal/base/system"
 )
 
 // CometBFT panics whenever it cannot write. It recovers from that while it decides blocks, but not
@@ -115,7 +117,7 @@ func (r *guardedReactor) Stop() error {
 
 // DiskFull reports whether err comes of a full disk. CometBFT passes most errors on as text.
 func DiskFull(err error) bool {
-	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))
+	return err != nil && slices.ContainsFunc(system.FullErrors, func(full error) bool { return strings.Contains(err.Error(), full.Error()) })
 }
 
 const (

@@ -414,6 +414,8 @@ func (e *Engine) fetchCheckpoint(l rpc.Link, reports []report, height int64) err
 		file, err := download(l, source, best)
 		if err == nil {
 			e.Log.Info("fetched a checkpoint", "block", best.Height, "bytes", best.Bytes, "from", source.ID.Short())
+			e.saving.Lock()
+			defer e.saving.Unlock()
 			return cmp.Or(e.checkpoints.write(best.Height, file), errLeftBehind)
 		}
 		e.Log.Warn("fetch a checkpoint", "from", source.ID.Short(), "err", err)

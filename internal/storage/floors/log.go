@@ -10,10 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -80,7 +80,7 @@ func openLog(path string) (*log, error) {
 			return nil, err
 		}
 	}
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	file, err := system.OpenReplaceable(path, os.O_RDWR)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (l *log) lock() error {
 		if err := errors.Join(mineErr, namedErr); err != nil {
 			return err
 		}
-		file, err := os.OpenFile(l.path, os.O_RDWR, 0)
+		file, err := system.OpenReplaceable(l.path, os.O_RDWR)
 		if err != nil {
 			return err
 		}
@@ -137,7 +137,7 @@ func (l *log) isNamed() (bool, error) {
 	return err == nil && os.SameFile(named, l.info), err
 }
 
-func (l *log) unlock() { syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN) }
+func (l *log) unlock() { _ = system.Unlock(l.file.Fd()) }
 
 // readHeader goes to the start of the tail.
 func (l *log) readHeader() error {

@@ -13,6 +13,9 @@
 //	floors          the newest revision seen of each block (package floors)
 //	has-floors      there once the floors are, so that their loss is noticed
 //	grants/         permission to write to other owners' collections
+//	collection      the one that its key has taken over, by a recovery key
+//	recovery.key    until its owner has moved that offline
+//	s3.json         the keys that requests to lanternpost-s3 are signed with
 //	gateway.token   what a PUT through the gateway must present
 //
 // And a peer's:
@@ -23,6 +26,7 @@
 //	findings        what the peer has to report (package findings)
 //	limits.json     how much disk and bandwidth its owner allows it
 //	reach.json      where it listens, and how else its owner wants it reached
+//	invitation.kept there until the peer has been admitted
 //	store.former    when earlier stores went missing, until a leave has shown that nothing went with them
 //	leaving         there while the peer is leaving, so that a restart does not cancel that
 //	left            there once the peer has handed its data over
@@ -177,7 +181,7 @@ func keyFile(s proof.Secret) []byte {
 // KeyHeadBytes is how much of the start of a file HoldsKey needs.
 const KeyHeadBytes = 256
 
-var keyHead = regexp.MustCompile(`^\W*` + keyLabel + `\s+[0-9a-fA-F]{64}`)
+var keyHead = regexp.MustCompile(`^\W*` + keyLabel + `\s+[0-9a-fA-F]{64}|"access_key"\s*:\s*"` + s3AccessLabel)
 
 // HoldsKey reports whether a file that begins with head is a home's secret key, under whatever name.
 func HoldsKey(head []byte) bool { return keyHead.Match(pasted.File(head)) }
@@ -271,9 +275,11 @@ func Grant(dir string, collection proof.Key) (*proof.Grant, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	g := new(proof.Grant)
-	writer, signature, _ := strings.Cut(strings.TrimSpace(string(file)), " ")
-	if err := errors.Join(g.Writer.UnmarshalText([]byte(writer)), g.Signature.UnmarshalText([]byte(signature))); err != nil {
+	var key proof.Key
+	writer, text, _ := strings.Cut(strings.TrimSpace(string(file)), " ")
+	unread := key.UnmarshalText([]byte(writer))
+	g, err := ParseGrant(key, text)
+	if err = errors.Join(unread, err); err != nil {
 		return nil, damaged(path, err, "delete it and ask the owner for the grant again")
 	}
 	return g, nil
@@ -281,7 +287,7 @@ func Grant(dir string, collection proof.Key) (*proof.Grant, error) {
 
 // SetGrant keeps a permission to write to a collection.
 func SetGrant(dir string, collection proof.Key, g *proof.Grant) error {
-	return durable.WriteFile(grantPath(dir, collection), fmt.Appendf(nil, "%v %x\n", g.Writer, g.Signature[:]), 0o600)
+	return durable.WriteFile(grantPath(dir, collection), fmt.Appendf(nil, "%v %s\n", g.Writer, GrantText(g)), 0o600)
 }
 
 // readOrCreate returns a private file, the same one to every process that asks.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
 )
@@ -17,8 +16,7 @@ var ErrLocked = errors.New("already in use")
 func lockPath(dir string) string { return filepath.Join(dir, "lock") }
 
 // Lock keeps other processes from running a daemon in dir, until the result is
-// closed or this process ends. It is a POSIX lock because those can be asked
-// who holds them, which a file with a pid in it cannot say for sure.
+// closed or this process ends.
 func Lock(dir string) (io.Closer, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
@@ -27,7 +25,7 @@ func Lock(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.FcntlFlock(f.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+	if err := hold(f); err != nil {
 		f.Close()
 		if pid := Holder(dir); pid != 0 {
 			return nil, fmt.Errorf("%s is %w by process %d", dir, ErrLocked, pid)
@@ -45,9 +43,5 @@ func Holder(dir string) int {
 		return 0
 	}
 	defer f.Close()
-	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
-	if syscall.FcntlFlock(f.Fd(), syscall.F_GETLK, &lock) != nil || lock.Type == syscall.F_UNLCK {
-		return 0
-	}
-	return max(int(lock.Pid), 0)
+	return holder(f)
 }

@@ -8,14 +8,18 @@ import (
 	"syscall"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/proof"
 )
 
 const (
 	// A segment is a 32nd of the store's capacity, within these bounds.
-	minSegmentBytes = 64 << 10
-	maxSegmentBytes = 64 << 20
+	minSegmentBytes   = 64 << 10
+	usualSegmentBytes = 64 << 20
+	// In a large log it is a 512th of that, up to a limit. Each segment begins with a list of all the others,
+	// and each must be opened at a start. This makes 20 TB about 21,000 files, and not 300,000.
+	segmentsInLog, maxSegmentBytes = 512, 1 << 30
 
 	// The disk is asked how much room it has after at most this many bytes.
 	measureBytes = 1 << 20
@@ -73,8 +77,10 @@ func (w *writer) reserveOf(bodyBytes int64) int64 {
 	return 2 * w.segmentBytes
 }
 
+// overrunBytes counts all but the first segment as one of the usual size, since offsets have 32 bits.
 func (w *writer) overrunBytes(segments int64) int64 {
-	return segments * max(w.segmentBytes, proof.MaxBlockBytes)
+	first := max(w.segmentBytes, proof.MaxBlockBytes)
+	return first + (segments-1)*min(first, usualSegmentBytes)
 }
 
 // segmentLimit returns the size from which the last segment takes no more records.
@@ -92,6 +98,10 @@ func (w *writer) hasRoom() bool {
 
 func (s *Store) diskBytes() int64 { return s.log.Bytes() + s.index.SavedBytes() }
 
+func segmentBytesFor(capacity, logBytes int64) int64 {
+	return min(max(capacity/32, minSegmentBytes), max(logBytes/segmentsInLog, usualSegmentBytes), maxSegmentBytes)
+}
+
 // measure finds how much room the log has. It sets aside what the index will
 // need for its next checkpoint.
 func (s *Store) measure() error {
@@ -99,12 +109,14 @@ func (s *Store) measure() error {
 	if err != nil {
 		return err
 	}
+	s.diskCapacity.Store(s.diskBytes() + free)
 	w := &s.writer
 	if w.free = free; s.maxBytes > 0 {
-		free, total = min(free, s.maxBytes-s.diskBytes()), min(total, s.maxBytes)
+		free, total = min(free, s.maxBytes-s.diskBytes()-s.spareBytes()), min(total, s.maxBytes)
 	}
 	w.room, w.unmeasured = free-int64(s.index.UnsavedBytes()), 0
-	w.segmentBytes = min(max(total/32, minSegmentBytes), maxSegmentBytes)
+	s.crowded.Store(w.room < total/5)
+	w.segmentBytes = segmentBytesFor(total, s.log.Bytes())
 	if s.roomy.Store(w.hasRoom()); w.hasRoom() {
 		w.carried, w.relieved = 0, 0
 	}
@@ -120,6 +132,12 @@ func (s *Store) Full() bool {
 	}
 	return s.full.Load()
 }
+
+// DiskCapacity returns how large the store could grow on its disk, whatever its limit, as a write or [Store.Full] last found it.
+func (s *Store) DiskCapacity() int64 { return s.diskCapacity.Load() }
+
+// NeedsRoom reports whether the store is full, or has under a fifth of its disk or its limit left.
+func (s *Store) NeedsRoom() bool { return s.Full() || s.crowded.Load() }
 
 // Unwritable reports whether the disk refuses writes although it has free space, as [Store.Full] last found it.
 func (s *Store) Unwritable() bool { return s.unwritable.Load() }
@@ -253,14 +271,14 @@ func (s *Store) append(r record, body []byte) error {
 }
 
 func asFull(err error) error {
-	if !errors.Is(err, seglog.ErrSync) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)) {
+	if !errors.Is(err, seglog.ErrSync) && (system.IsFull(err) || errors.Is(err, syscall.EFBIG)) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
 }
 
 func (s *Store) roll() error {
-	if err := s.log.RollPast(s.writer.skipTo); err != nil {
+	if err := s.log.Roll(s.writer.skipTo); err != nil {
 		if s.log.HalfRolled() { // a torn write before that file would pass for a loss
 			s.writer.skipTo = max(s.writer.skipTo, s.log.End().Segment)
 		}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestWriteTornAtAnyOffsetLosesNothingSynced(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	w, r := newWorld(), inMemory(t, store.Options{})
 	saved, torn, next := w.commit("saved", 1, 200), w.commit("torn", 1, 200), w.commit("next", 1, 200)
@@ -59,6 +61,7 @@ func fragment(w *world, r *rig) (kept, removed []commit) {
 }
 
 func TestCrashAtAnyPointOfCompactionLosesNothing(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
 	kept, _ := fragment(w, r)
@@ -208,6 +211,7 @@ func writeForEver(dir string) {
 }
 
 func TestKilledProcessLosesNothingSynced(t *testing.T) {
+	slow.EvenIfShort(t)
 	if dir := os.Getenv(childEnv); dir != "" {
 		writeForEver(dir)
 	}

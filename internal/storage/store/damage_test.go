@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -132,6 +133,7 @@ func populated(t *testing.T) (*rig, []commit) {
 }
 
 func TestNoHarmToTheIndexChangesAnAnswer(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	original, commits := populated(t)
 	reference := copyOf(t, original)

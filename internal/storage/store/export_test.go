@@ -1,6 +1,10 @@
 package store
 
-import "lanternpost.org/lanternpost/proof"
+import (
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+	"lanternpost.org/lanternpost/proof"
+)
 
 // AddUnverified fills a store for a benchmark, without the cost of signing.
 func (s *Store) AddUnverified(p *proof.Proof, bytes []byte) error {
@@ -28,5 +32,33 @@ func (s *Store) PruneWithoutOrder(block proof.BlockID, reached proof.Revision) e
 	})
 }
 
-// LimitNameMemory replaces maxNameMemory.
-func (s *Store) LimitNameMemory(bytes int) { s.names.maxBytes = bytes }
+// ForgetNames makes the index like one from before it had names.
+func (s *Store) ForgetNames() {
+	for _, key := range append(s.keysIn(nameSpace), s.keysIn(namedSpace)...) {
+		s.index.Delete(key)
+	}
+}
+
+func (s *Store) IndexedNames() int { return len(s.keysIn(nameSpace)) }
+
+func (s *Store) SharedValues() int { return len(s.keysIn(valueSpace)) }
+
+func (s *Store) keysIn(ks keyspace) (keys [][]byte) {
+	for key := range s.index.Walk(ks.all()) {
+		keys = append(keys, []byte(string(key)))
+	}
+	return keys
+}
+
+// SegmentsFor returns how many segments a log has by the time that it fills a disk, and whether one record can list so many.
+func SegmentsFor(capacity int64) (segments int, listable bool) {
+	var layout layoutRecord
+	for bytes := int64(0); bytes < capacity; bytes += segmentBytesFor(capacity, bytes) {
+		segments++
+		layout.segments = append(layout.segments, seglog.Position{Segment: uint32(segments), Offset: maxSegmentBytes, Marker: 1 << 63})
+	}
+	return segments, segments <= maxSegments && len(codec.Encode(&layout)) <= seglog.MaxPartBytes
+}
+
+// Roll begins another segment.
+func (s *Store) Roll() error { return s.update(s.roll) }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
@@ -69,7 +68,7 @@ func TestCrashAtAnyPointOfCompactionWithNoFreeInodesLosesNothing(t *testing.T) {
 					equal(t, "the note", string(must(after.Note("note"))), "value")
 				}
 				if got, was := f.Usage().Bytes, r.Usage().Bytes; finished {
-					if saved != "midway" && got > was*3/4 { // see store-100
+					if saved != "midway" && got > was*3/4 { // which would need a spare
 						t.Errorf("%d bytes of %d are still used", got, was)
 					}
 					f.disk.FailAfter(1 << 20)
@@ -99,23 +98,6 @@ func TestAnOrderToPruneFreesSpaceThoughTheLastFileIsFullAndNoOtherCanBeMade(t *t
 	r.mustHave(append(kept, order)...)
 	equal(t, "the id", r.ID(), id)
 	equal(t, "revisions", int(r.Usage().Revisions), len(kept)+1)
-}
-
-// The index was last saved when the store was empty.
-func TestFilesWrittenSinceTheIndexWasSavedAreFreedWithNoFreeInodes(t *testing.T) {
-	if knownbug.Open(t, "store-100") {
-		return
-	}
-	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
-	r.reopen()
-	kept, _ := fragment(w, r)
-	r.disk.SetMaxFiles(len(r.disk.Files()))
-	kept, before := append(kept, fillLastFile(w, r)...), r.Usage().Bytes
-	r.persevere()
-	r.mustHave(kept...)
-	if after := r.Usage().Bytes; after > before*3/4 {
-		t.Errorf("%d bytes of %d are still used", after, before)
-	}
 }
 
 // outOfInodes returns a store with room to spare, whose last file is full, on a disk that makes no other.
@@ -233,20 +215,6 @@ func TestAStoreWithNoFreeInodesReleasesACopyAndNotesThatFirst(t *testing.T) {
 			t.Errorf("finished: %v; the copy is there: %v", finished, has)
 		}
 	})
-}
-
-func TestAStoreWithNoFreeByteReleasesACopy(t *testing.T) {
-	if knownbug.Open(t, "store-113") {
-		return
-	}
-	w, r := newWorld(), inMemory(t, store.Options{})
-	c := w.commit("atlas", 1, 8000)
-	check(errors.Join(r.write(c), r.Sync()))
-	r.disk.SetCapacity(1)
-	r.persevere()
-	if err := release(r, c); err != nil {
-		t.Error(err)
-	}
 }
 
 func TestPrunesLeaveRoomForAHandoverWithNoFreeInodes(t *testing.T) {

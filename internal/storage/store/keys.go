@@ -20,6 +20,10 @@ const (
 	pendingSpace   keyspace = 'p' // ref: row
 	forfeitSpace   keyspace = 'f' // block and term, as a ref: forfeit
 	pruningSpace   keyspace = 'o' // block: the key of the next revision that its order has yet to drop
+	hidingSpace    keyspace = 'g' // ref of an order: the revision below which it hides, or zero if it cancels
+	erasedSpace    keyspace = 'e' // segment that has pruned bytes: 1
+	nameSpace      keyspace = 'm' // collection and name: the first eight bytes of the block's id
+	namedSpace     keyspace = 'l' // collection, or nothing for all: the key of the first head whose name may be missing
 	wantedSpace    keyspace = 'w' // ref: nothing
 	unstampedSpace keyspace = 'u' // ref: nothing
 	itemSpace      keyspace = 't' // tag, ref: whether unanchored

@@ -95,10 +95,9 @@ func (s *Store) queue(ks keyspace, length *int64, after proof.Ref, limit int) ([
 	})
 }
 
-// Pendings returns, for each block in prefix that comes after the given one,
-// its highest pending proposal of a term before the given one, if that is above
-// its newest proof.
-func (s *Store) Pendings(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) ([]proof.Proposal, error) {
+// Pendings returns the pending proposals in prefix that come after a ref, in the order of Scan,
+// if they are of a term before the given one, and above their block's newest proof.
+func (s *Store) Pendings(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) ([]proof.Proposal, error) {
 list:
 	for {
 		refs, err := s.pendingRefs(prefix, after, before, limit)
@@ -147,26 +146,6 @@ func (s *Store) PendingAfter(prefix proof.Prefix, after proof.Ref, before proof.
 	})
 }
 
-// ScanPending lists the pending proposals in prefix that come after a ref, superseded or not, if they have content and
-// are of a term before the given one. It looks at up to limit proposals, and returns where to go on from, which is zero at the end.
-func (s *Store) ScanPending(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) (refs []proof.Ref, next proof.Ref, err error) {
-	refs, err = view(s, func() (refs []proof.Ref, _ error) {
-		seen := 0
-		next = proof.Ref{}
-		for ref, r := range s.rows(from(pendingSpace.within(prefix), successor(pendingSpace.refKey(after)))) {
-			if ref.Revision.Term < before && r.size > 0 && r.held() {
-				refs = append(refs, ref)
-			}
-			if seen++; seen == limit {
-				next = ref
-				break
-			}
-		}
-		return refs, nil
-	})
-	return refs, next, err
-}
-
 // Holds reports whether the store has the bytes of a proposal, proven or pending.
 func (s *Store) Holds(ref proof.Ref) (bool, error) {
 	return view(s, func() (bool, error) {
@@ -175,8 +154,8 @@ func (s *Store) Holds(ref proof.Ref) (bool, error) {
 	})
 }
 
-// pendingRefs goes a few blocks at a time, since it may have many superseded proposals to pass over, and writers wait meanwhile.
-func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref, err error) {
+// pendingRefs goes a page at a time, since it may have many superseded proposals to pass over, and writers wait meanwhile.
+func (s *Store) pendingRefs(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) (refs []proof.Ref, err error) {
 	for more := true; more && err == nil; {
 		var some []proof.Ref
 		first := after
@@ -189,23 +168,19 @@ func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before pro
 	return refs, err
 }
 
-// somePendingRefs also returns the last block that it has been through, and whether to go on from there.
-func (s *Store) somePendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref, last proof.BlockID, more bool) {
+// somePendingRefs also returns the last proposal that it has looked at, and whether to go on from there.
+func (s *Store) somePendingRefs(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) (refs []proof.Ref, last proof.Ref, more bool) {
 	var newest proof.Revision
 	seen := 0
-	for key := range s.index.Walk(from(pendingSpace.within(prefix), pendingSpace.block(after).To)) {
-		ref, n := refOf(key), len(refs)
-		if seen++; ref.Block != last {
-			if full := n > 0 && n == limit; full || seen > pageKeys {
-				return refs, last, !full
-			}
-			last, newest = ref.Block, s.head(ref.Block).newest.Revision
+	for key := range s.index.Walk(from(pendingSpace.within(prefix), successor(pendingSpace.refKey(after)))) {
+		if full := len(refs) > 0 && len(refs) == limit; full || seen == pageKeys {
+			return refs, last, !full
 		}
-		switch {
-		case ref.Revision.Term >= before || !ref.Revision.After(newest):
-		case n > 0 && refs[n-1].Block == ref.Block:
-			refs[n-1] = ref
-		default:
+		ref := refOf(key)
+		if seen++; ref.Block != last.Block {
+			newest = s.head(ref.Block).newest.Revision
+		}
+		if last = ref; ref.Revision.Term < before && ref.Revision.After(newest) {
 			refs = append(refs, ref)
 		}
 	}

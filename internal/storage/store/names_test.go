@@ -76,10 +76,12 @@ func TestBlocksWrittenWhileNamesAreIndexedAreListed(t *testing.T) {
 	r, template := inMemory(t, store.Options{}), newWorldOf(5, 7).commit("template", 1, 1)
 	want := addBlocks(r, template, proof.Key{1}, "old ", 2000)
 	addBlocks(r, template, proof.Key{2}, "other ", 100)
+	r.ForgetNames()
 	for step := 0; ; step++ {
 		list, err := r.Names(proof.Key{1}, proof.Prefix{}, "", "", 0)
 		if errors.Is(err, store.ErrIndexing) {
 			want = append(want, addBlocks(r, template, proof.Key{1}, fmt.Sprint("step ", step), 20)...)
+			r.reopen()
 			continue
 		}
 		check(err)
@@ -95,6 +97,7 @@ func TestNoStepOfIndexingTakesLongOnASlowDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, template := inMemory(t, store.Options{}), newWorldOf(5, 7).commit("template", 1, 1)
 		want := addBlocks(r, template, proof.Key{1}, "", 1200)
+		r.ForgetNames()
 		r.reopen()
 		r.disk.FailReads(func(string, int64, int) error {
 			time.Sleep(10 * time.Millisecond)
@@ -113,27 +116,27 @@ func TestNoStepOfIndexingTakesLongOnASlowDisk(t *testing.T) {
 	})
 }
 
-func TestNamesTakeBoundedMemoryAndAreNeverCutShort(t *testing.T) {
+func TestNamesOutlastARestartAndGoWithTheirBlocks(t *testing.T) {
 	r, template := inMemory(t, store.Options{}), newWorldOf(5, 7).commit("template", 1, 1)
-	r.LimitNameMemory(8000) // for about 150 names
-	for round := range 2 {
-		for _, collection := range []proof.Key{{1}, {2}} { // each pushes the other out, which then misses a write
-			addBlocks(r, template, collection, "", 100+round)
-			equal(t, "the number of names", len(must(r.names(collection, proof.Prefix{}, "", "", 0))), 100+round)
-		}
+	addBlocks(r, template, proof.Key{1}, "", 1200)
+	r.reopen()
+	list := must(r.Names(proof.Key{1}, proof.Prefix{}, "", "", 0))
+	equal(t, "the number of names", len(list), 1200)
+	for _, n := range list[100:] {
+		check(r.Remove(n.Newest.Ref))
 	}
-	addBlocks(r, template, proof.Key{2}, "", 200)
-	addBlocks(r, template, proof.Key{3}, "", 200)
-	wantError(t, errorOf(r.names(proof.Key{2}, proof.Prefix{}, "", "", 0)), store.ErrTooManyNames)
-	wantError(t, errorOf(r.names(proof.Key{3}, proof.Prefix{}, "", "", 0)), store.ErrTooManyNames)
-	equal(t, "the number of names", len(must(r.names(proof.Key{1}, proof.Prefix{}, "", "", 0))), 101)
+	for range 100 {
+		check(r.Maintain(time.Now()))
+	}
+	equal(t, "the names in the index", r.IndexedNames(), 100)
+	equal(t, "the names that are listed", len(must(r.Names(proof.Key{1}, proof.Prefix{}, "", "", 0))), 100)
 }
 
 func BenchmarkNames(b *testing.B) {
 	const million = 1_000_000
 	r, _ := loaded(b, million, million, 1)
 	owner, seat := newWorldOf(5, 7).Owner.Key(), proof.Prefix{Len: 4}
-	b.Run("index", func(b *testing.B) {
+	b.Run("first page after a start", func(b *testing.B) {
 		for b.Loop() {
 			r.reopen()
 			must(r.names(owner, seat, "", "", 1))

@@ -23,7 +23,7 @@ type row struct {
 	charter, anchor     sharedID
 	stamped, unanchored bool
 
-	// Of a pending proposal: when upkeep first saw a proof at or above it.
+	// Saved indexes have this field, which is no longer used.
 	superseded proof.Time
 }
 

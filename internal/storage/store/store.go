@@ -54,6 +54,8 @@ type Options struct {
 	MaxBytes int64 // on disk, log and index together; zero means no limit
 	Reached  Mark  // as noted in an earlier run; a store that falls short of it takes a new id
 	Log      *slog.Logger
+	// KeepsSpare has the store hold a little of a real disk in advance, with which it can free more if others fill the rest. A peer sets it.
+	KeepsSpare bool
 }
 
 // A Mark says how much a store has made durable. It never falls, unless the store
@@ -133,12 +135,15 @@ type Usage struct {
 // after [Store.Sync]. Where a method takes a limit, zero means none.
 type Store struct {
 	medium              Medium
+	sparer              sparer // the medium, if the store keeps a spare
 	logger              *slog.Logger
 	maxBytes            int64
 	id                  atomic.Pointer[proof.StoreID]
 	savedID             atomic.Pointer[proof.StoreID]
 	roomy               atomic.Bool // any block would be taken, as of the last write
+	crowded             atomic.Bool // little room was left when it was last measured
 	unwritable          atomic.Bool
+	diskCapacity        atomic.Int64
 	recoveries          atomic.Uint64
 	spoiledCertificates atomic.Uint64
 	saving              atomic.Bool                // a checkpoint has been started in the background
@@ -147,8 +152,8 @@ type Store struct {
 	losses              atomic.Uint64              // records found damaged since it was opened
 	onLoss              atomic.Pointer[func(proof.Ref)]
 	damaged             *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
-	kept                atomic.Pointer[func() []proof.Prefix]      // see KeepProposals
-	names               nameLists
+	changed             changeRing
+	released            atomic.Bool // some block has been, since the last pass over the names began
 
 	// Locks are taken in this order. What mu guards is changed only with writing
 	// held too, so either is enough for reading it, and readers never wait for
@@ -176,6 +181,7 @@ type Store struct {
 	filter *bloomFilter
 	shared *recent.Map[sharedID, *sharedValue]
 
+	erased     atomic.Bool                      // some segment may have pruned bytes
 	halfPruned map[proof.BlockID]proof.Revision // as the halfPrunedNotes say
 }
 
@@ -191,6 +197,9 @@ func Open(dir string, o Options) (*Store, error) {
 // OpenOn opens the store on a medium.
 func OpenOn(medium Medium, o Options) (*Store, error) {
 	s := &Store{medium: medium, maxBytes: o.MaxBytes, logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
+	if o.KeepsSpare {
+		s.sparer, _ = s.medium.(sparer)
+	}
 	s.damaged = recent.New[proof.BlockID, proof.Revision](2 * maxLost)
 	if err := s.load(nil, o.Reached); err != nil {
 		return nil, errors.Join(err, medium.Close())
@@ -282,13 +291,6 @@ func (s *Store) Usage() Usage {
 	u.Aside = int64(len(s.aside.rows) + len(s.aside.flaws))
 	u.Bytes, u.Collections = s.diskBytes(), maps.Clone(u.Collections)
 	return u
-}
-
-// CollectionBytes returns one collection's part of [Store.Usage], at no cost.
-func (s *Store) CollectionBytes(collection proof.Key) int64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.state.usage.Collections[collection]
 }
 
 // CollectionWeight returns the [Weight] of all of a collection's revisions and pending proposals, at no cost.

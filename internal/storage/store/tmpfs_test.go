@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 )
 
@@ -39,6 +40,7 @@ func onTmpfs(t *testing.T, size int, test func(dir string)) {
 
 // Pebble, which the disk in memory leaves out, is at its worst on a full disk.
 func TestReallyFullDiskServesRestartsAndRecovers(t *testing.T) {
+	slow.EvenIfShort(t)
 	const size = 16 << 20
 	onTmpfs(t, size, func(dir string) {
 		w, r := newWorld(), &rig{t: t, dir: filepath.Join(dir, "store")}
@@ -103,5 +105,55 @@ func TestCompactionFreesSpaceOnARealDiskWithNoFreeInodes(t *testing.T) {
 			equal(t, "the id", r.ID(), id)
 			check(errors.Join(r.Close(), os.RemoveAll(folder)))
 		}
+	})
+}
+
+// withSpare returns a store that has had a turn of upkeep while it was empty, and then some revisions.
+func withSpare(t *testing.T, dir string, revisions, size int) (w *world, r *rig, all []commit) {
+	w, r = newWorld(), &rig{t: t, dir: filepath.Join(dir, "store"), options: store.Options{KeepsSpare: true}}
+	r.open()
+	check(r.Maintain(w.Now.Std()))
+	r.reopen()
+	for i := range revisions {
+		all = append(all, w.commit(fmt.Sprint(i), 1, size))
+		check(r.write(all[i]))
+	}
+	check(r.Sync())
+	return w, r, all
+}
+
+func TestAStoreWithNoFreeByteReleasesACopy(t *testing.T) {
+	const size = 16 << 20
+	onTmpfs(t, size, func(dir string) {
+		_, r, all := withSpare(t, dir, 300, 8000)
+		wantError(t, os.WriteFile(filepath.Join(dir, "filler"), make([]byte, size), 0o600), syscall.ENOSPC)
+		r.persevere()
+		for _, c := range all[1:] {
+			r.MakeRoomToRemove()
+			check(release(r, c))
+		}
+		r.reopen()
+		r.mustHave(all[0])
+		equal(t, "revisions", r.Usage().Revisions, 1)
+	})
+}
+
+// The index was last saved when the store was empty.
+func TestFilesWrittenSinceTheIndexWasSavedAreFreedWithNoFreeInodes(t *testing.T) {
+	onTmpfs(t, 16<<20, func(dir string) {
+		check(syscall.Mount("none", dir, "tmpfs", syscall.MS_REMOUNT, "nr_inodes=200"))
+		w, r, all := withSpare(t, dir, 50, 50_000)
+		for i := 0; os.WriteFile(filepath.Join(dir, fmt.Sprint(i)), nil, 0o600) == nil; i++ {
+		}
+		for _, c := range all[:49] {
+			check(r.Remove(c.Ref()))
+		}
+		kept, id, before := append(fillLastFile(w, r), all[49]), r.ID(), r.Usage().Bytes
+		if r.persevere(); r.Usage().Bytes > before*3/4 {
+			t.Errorf("%d bytes of %d are still used", r.Usage().Bytes, before)
+		}
+		r.reopen()
+		r.mustHave(kept...)
+		equal(t, "the id", r.ID(), id)
 	})
 }

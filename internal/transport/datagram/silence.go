@@ -93,7 +93,7 @@ func (c *Client) seemsBlocked(call *call, now time.Time) bool {
 	return (!c.heard.IsZero() || !call.path.dialled.IsZero()) && now.Sub(call.started) >= c.longSilence()
 }
 
-// Bypassed says that a request which was made at some time has been answered by stream. If the
+// Bypassed says that a dial or a request which was made at some time has been answered over TCP. If the
 // client has had trials and no datagram since then, it ends its calls with [ErrNoPath], and new ones too.
 func (c *Client) Bypassed(asked time.Time) {
 	var todo []effects

@@ -35,6 +35,7 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 	"golang.org/x/time/rate"
 
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/direct"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -88,14 +89,19 @@ type Config struct {
 
 // A Host is one node's end of its connections. It is safe for concurrent use.
 type Host struct {
+	preferred *recent.Map[proof.Key, preference] // see FindBetter
+
 	config  Config
 	gate    *gate
 	dials   dialLimiter
 	swarm   *swarm.Swarm
 	libp2p  bareHost
 	closers []io.Closer
-	tcp     hostTCP
+	tcp     *hostTCP
 	dialled chan transport.CapableConn // for the swarm to take, if the host listens on IPv6
+
+	signed      *recent.Map[signedAddr, struct{}]
+	signedDials dialLimiter
 
 	identity *direct.Identity
 	directs  atomic.Int32 // connections that are open outside libp2p
@@ -116,7 +122,7 @@ func protocolOf(class wire.Class) protocol.ID { return protocol.ID("/lanternpost
 
 // New starts a host.
 func New(c Config) (*Host, error) {
-	h := &Host{config: c, noRelay: rate.Sometimes{Interval: surveyInterval}}
+	h := &Host{preferred: recent.New[proof.Key, preference](256), config: c, noRelay: rate.Sometimes{Interval: surveyInterval}}
 	h.found.Store(new(whereabouts))
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if err := h.assemble(); err != nil {
@@ -140,6 +146,7 @@ func (h *Host) assemble() (err error) {
 	h.gate.mayReply, h.gate.isChosen = h.config.MayReply, h.isChosen
 	h.gate.relayed = flow.NewFairBucket(repliesPerStream*handshakesPerSecond, repliesPerStream*handshakesAtOnce)
 	h.dials = newDialLimiter(affordableDials())
+	h.signed, h.signedDials = recent.New[signedAddr, struct{}](maxSigned), newDialLimiter(affordableSignedDials())
 	var up transport.Upgrader
 	if h.libp2p, up, err = h.newSwarm(h.config.Identity, dialTimeout); err != nil {
 		return err
@@ -247,6 +254,30 @@ func (h *Host) Doubt(s Stream) {
 	}
 }
 
+// FindBetter reports whether the node at the other end of a stream answers sooner on another
+// connection. New streams then go on that one. The stream's own stays open, since it may only be slow. It blocks.
+func (h *Host) FindBetter(s Stream) bool {
+	shared, ok := s.(abruptStream)
+	if !ok || len(h.swarm.ConnsToPeer(shared.Conn().RemotePeer())) < 2 {
+		return false
+	}
+	id := keyOfID(shared.Conn().RemotePeer())
+	live := h.liveConn(id)
+	if live == nil || live == shared.Conn() {
+		return false
+	}
+	h.preferred.Put(id, preference{live, time.Now().Add(preferredFor)})
+	return true
+}
+
+// preferredFor outlasts the time in which a dead connection is closed. One that was only slow then gets its streams back.
+const preferredFor = time.Minute
+
+type preference struct {
+	conn  network.Conn
+	until time.Time
+}
+
 // answers reports whether a new stream on a connection is answered. It blocks.
 func answers(ctx context.Context, c network.Conn) bool {
 	opening, cancel := context.WithTimeout(network.WithAllowLimitedConn(ctx, "relayed"), dialTimeout)
@@ -289,6 +320,11 @@ func (h *Host) openConnected(id proof.Key, class wire.Class) Stream {
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
+	if p, ok := h.preferred.Get(id); ok && time.Now().Before(p.until) {
+		if s, err := p.conn.NewStream(network.WithAllowLimitedConn(ctx, "relayed")); err == nil {
+			return abruptStream{eager(s, protocolOf(class))}
+		}
+	}
 	s, err := h.libp2p.NewStream(network.WithAllowLimitedConn(network.WithNoDial(ctx, "connected"), "relayed"), peerID(id), protocolOf(class))
 	if err != nil {
 		return nil

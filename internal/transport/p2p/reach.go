@@ -55,7 +55,7 @@ func (h *Host) stayReachable(port int) {
 			retry = min(2*retry, renewInterval)
 		}
 		if hidden {
-			relays = h.reserve(relays)
+			relays = h.Reserve(relays)
 		}
 		switch {
 		case verdict == network.ReachabilityUnknown:
@@ -69,7 +69,7 @@ func (h *Host) stayReachable(port int) {
 		}
 		for began := time.Now(); !router.changed() && time.Since(began) < surveyInterval && h.sleep(renewInterval); {
 			if hidden {
-				relays = h.reserve(relays)
+				relays = h.Reserve(relays)
 			} else if isIPv6(at) && countIPv4(h.candidates(nil)) > countIPv4(candidates) {
 				break // the first nodes that it knew, such as seeds, could tell it only about IPv6
 			}
@@ -119,8 +119,8 @@ func updated(contacts, known []proof.Contact) (list []proof.Contact) {
 	return list
 }
 
-// dial makes sure of a connection that crosses no relay.
-func (h *Host) dial(c proof.Contact) error {
+// Dial makes sure of a connection that crosses no relay.
+func (h *Host) Dial(c proof.Contact) error {
 	if h.swarm.Connectedness(peerID(c.ID)) == network.Connected {
 		return nil
 	}
@@ -132,12 +132,13 @@ func (h *Host) dial(c proof.Contact) error {
 
 // dialUnrelayed dials a node even if there is a relayed connection with it. The swarm panics if it is closed while it
 // chooses the addresses for such a dial. So the dial is never abandoned, and Close makes it fail and waits for that.
+// It ends by the timeout of each address, since one for the whole would abandon it on a machine that had stalled.
 func (h *Host) dialUnrelayed(ctx context.Context, from *swarm.Swarm, id peer.ID) error {
 	if !h.dialling.TryRLock() {
 		return net.ErrClosed
 	}
 	defer h.dialling.RUnlock()
-	ctx = network.WithDialPeerTimeout(network.WithForceDirectDial(context.WithoutCancel(ctx), "unrelayed"), dialTimeout)
+	ctx = network.WithDialPeerTimeout(network.WithForceDirectDial(context.WithoutCancel(ctx), "unrelayed"), time.Hour)
 	_, err := from.DialPeer(ctx, id)
 	return err
 }

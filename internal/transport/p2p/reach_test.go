@@ -11,6 +11,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/protocol/autonatv2"
 	ma "github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
@@ -60,7 +61,7 @@ func TestStrangersCannotTakeTheDialBacksOfKnownNodes(t *testing.T) {
 	// Each stranger leaves requests unfinished, more in all than the library would take in a minute.
 	for range maxDialBacks + 8 {
 		stranger, _ := startPeer(t, proof.NewSecret())
-		must(t, stranger.dial(contact))
+		must(t, stranger.Dial(contact))
 		s, err := stranger.libp2p.NewStream(t.Context(), peerID(contact.ID), autonatv2.DialProtocol)
 		must(t, err)
 		s.Write([]byte{100})
@@ -80,7 +81,7 @@ func TestNobodyCanHaveAnothersAddressDialledBack(t *testing.T) {
 	at, _ := manet.FromNetAddr(victim.Addr())
 	_, contact := startPeer(t, proof.NewSecret())
 	asker, _ := startPeer(t, proof.NewSecret())
-	must(t, asker.dial(contact))
+	must(t, asker.Dial(contact))
 	asker.nominate(peerID(contact.ID))
 	eventually(t, "the request is made", func() bool {
 		_, err = asker.autoNAT.GetReachability(t.Context(), []autonatv2.Request{{Addr: at, SendDialData: true}})
@@ -131,7 +132,7 @@ func TestAStrangerCanHaveUsDialOnlyOnePlainAddress(t *testing.T) {
 func TestKnownNodeThatComesByLibp2pTakesNoStrangersPlace(t *testing.T) {
 	friend, _ := startPeer(t, proof.NewSecret())
 	server, contact := startPeer(t, proof.NewSecret(), friend.config.Identity.Key())
-	must(t, friend.dial(contact))
+	must(t, friend.Dial(contact))
 	eventually(t, "every stranger's place is free", func() bool {
 		return server.Connections() == 1 && server.gate.connections.Free() == testConnections
 	})
@@ -148,7 +149,7 @@ func TestHostClosesAtOnceAndSafelyWhileItDials(t *testing.T) {
 		must(t, err)
 		var dials sync.WaitGroup
 		for range 8 {
-			dials.Go(func() { h.dial(proof.Contact{ID: proof.NewSecret().Key(), Addrs: []string{at.String()}}) })
+			dials.Go(func() { h.Dial(proof.Contact{ID: proof.NewSecret().Key(), Addrs: []string{at.String()}}) })
 		}
 		time.Sleep(time.Duration(i) * time.Microsecond)
 		began := time.Now()
@@ -157,4 +158,37 @@ func TestHostClosesAtOnceAndSafelyWhileItDials(t *testing.T) {
 			t.Fatal("the dials ran until they timed out")
 		}
 	}
+}
+
+// A stallingTransport claims every address, but only once it has been released.
+type stallingTransport struct {
+	transport.Transport
+	asked    func()
+	released chan struct{}
+}
+
+func (s *stallingTransport) CanDial(ma.Multiaddr) bool { s.asked(); <-s.released; return true }
+func (s *stallingTransport) Protocols() []int          { return []int{ma.P_UDP} }
+func (s *stallingTransport) Proxy() bool               { return true }
+
+// On a starved machine, the swarm may still be choosing a dial's addresses after dialTimeout. Closing it then can panic.
+func TestHostClosesSafelyWhileADialIsStalled(t *testing.T) {
+	t.Parallel()
+	h, err := New(Config{Identity: proof.NewSecret(), Log: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	stalled, asked := context.WithCancel(t.Context())
+	stalling := &stallingTransport{asked: asked, released: make(chan struct{})}
+	must(t, h.swarm.AddTransport(stalling))
+	id := peerID(proof.NewSecret().Key())
+	h.swarm.Peerstore().AddAddr(id, ma.StringCast("/ip4/127.0.0.1/udp/1"), time.Hour)
+	ended := make(chan error, 1)
+	go func() { ended <- h.dialUnrelayed(t.Context(), h.swarm, id) }()
+	<-stalled.Done()
+	select {
+	case err := <-ended:
+		t.Errorf("the dial was abandoned, so Close would not have waited for the swarm: %v", err)
+	case <-time.After(dialTimeout + time.Second/4):
+	}
+	close(stalling.released)
+	must(t, h.Close())
 }

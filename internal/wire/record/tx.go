@@ -68,6 +68,9 @@ var bodies = map[Kind]func() Body{
 	KindClock:    func() Body { return new(Clock) },
 	KindShare:    func() Body { return new(Share) },
 
+	KindAmend:       func() Body { return new(Amend) },
+	KindRecover:     func() Body { return new(Recover) },
+	KindBehind:      func() Body { return new(Behind) },
 	KindLossesEnded: func() Body { return new(LossesEnded) },
 }
 
@@ -147,6 +150,8 @@ func (tx *Tx) Check(g *proof.Genesis) (Checked, error) {
 	switch body := tx.Body.(type) {
 	case *Enrol:
 		err = body.Admission.check(g, tx.Sender, ForPeers)
+	case *Amend:
+		err = body.Admission.check(g, tx.Sender, ForCollections)
 	case *Register:
 		err = body.Admission.check(g, tx.Sender, ForCollections)
 	}

@@ -45,6 +45,9 @@ func (l *Line) Ask(to proof.Contact, request wire.Message, timeout time.Duration
 	})
 }
 
+// Withdraw implements [Withdrawer].
+func (l *Line) Withdraw(request wire.Message) { Withdraw(l.caller, request) }
+
 func (l *Line) deliver(a Answer) {
 	l.mu.Lock()
 	if l.arrived == nil {

@@ -91,7 +91,7 @@ func (f *Folder) List() ([]string, error) {
 	entries, err := os.ReadDir(f.dir)
 	var names []string
 	for _, e := range entries {
-		if e.Name() != fenceName && e.Name() != oldFenceName {
+		if e.Name() != fenceName && e.Name() != oldFenceName && e.Name() != spareName {
 			names = append(names, e.Name())
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/storage/store/index"
 )
 
@@ -22,12 +23,24 @@ import (
 // end nor hang the process, whatever happens to its files or the disk.
 
 const (
-	cacheBytes = 2 << 20
+	// The cache is a 128th of the index, within these bounds. That holds the blocks that say where the others are.
+	leastCacheBytes, mostCacheBytes, indexPerCache = 2 << 20, 128 << 20, 128
 	// openingBytes is ample for the files that Pebble writes as it opens.
 	openingBytes = 128 << 10
 	// maxFileFailures tells a bad sector from a fault that passes. Pebble waits 30 s after a failed merge, so they take a minute.
 	maxFileFailures = 3
 )
+
+func (t *table) cacheBytes() int64 {
+	var indexBytes int64
+	entries, _ := os.ReadDir(t.dir) // if that fails, so does opening
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			indexBytes += info.Size()
+		}
+	}
+	return min(max(indexBytes/indexPerCache, leastCacheBytes), mostCacheBytes)
+}
 
 func (t *table) newOptions(readOnly bool, s *scheduler, onError func(error)) *pebble.Options {
 	o := &pebble.Options{
@@ -38,7 +51,7 @@ func (t *table) newOptions(readOnly bool, s *scheduler, onError func(error)) *pe
 		DisableWAL:          true,
 		DisableTableStats:   true,
 		MemTableSize:        64 << 10,
-		CacheSize:           cacheBytes,
+		CacheSize:           t.cacheBytes(),
 		LBaseMaxBytes:       16 << 20,
 		MaxManifestFileSize: 256 << 10,
 		MaxOpenFiles:        256,
@@ -119,7 +132,7 @@ func (t *table) makeWritable() error {
 	}
 	// Start clean: an earlier try may have failed half way.
 	t.damage.Store(nil)
-	if err := errors.Join(os.RemoveAll(t.dir), t.open(false)); errors.Is(err, syscall.ENOSPC) {
+	if err := errors.Join(os.RemoveAll(t.dir), t.open(false)); system.IsFull(err) {
 		return fmt.Errorf("create the index: %w", syscall.ENOSPC)
 	} else if err != nil {
 		return fmt.Errorf("create the index: %v", err) // not ErrDamaged: there is nothing to rebuild

@@ -96,7 +96,7 @@ type Log struct {
 	OnFailedSync func(error)
 
 	folder   Folder
-	segments atomic.Pointer[[]*segment] // oldest first; replaced, never changed
+	segments atomic.Pointer[[]*segment] // oldest first; replaced or added to, never changed
 	synced   atomic.Pointer[Position]   // changed only under mu
 
 	inspected atomic.Uint64 // how many segments Inspect has looked for in turn
@@ -158,7 +158,11 @@ func (l *Log) add(s *segment) error {
 	s.File = f
 	s.size.Store(uint32(size))
 	i, _ := l.find(s.number)
-	all := slices.Insert(slices.Clone(l.all()), i, s)
+	all := l.all()
+	if i < len(all) { // no reader looks beyond the end of its list, so a last segment needs no new one
+		all = slices.Clone(all)
+	}
+	all = slices.Insert(all, i, s)
 	l.segments.Store(&all)
 	return nil
 }
@@ -279,7 +283,7 @@ func (l *Log) Append(kind Kind, meta, body []byte) (Place, error) {
 	if max(len(meta), len(body)) > MaxPartBytes {
 		return Place{}, fmt.Errorf("record of over %d bytes", MaxPartBytes)
 	}
-	h := header{kind, uint32(len(meta)), checksum(meta), uint32(len(body)), checksum(body)}
+	h := header{kind, uint32(len(meta)), checksum(meta), uint32(len(body)), coldChecksum(body)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	place, err := l.write(h, meta, body)
@@ -416,12 +420,9 @@ func (l *Log) Err() error {
 	return l.failure
 }
 
-// Roll starts a new segment. It syncs the old one first, so that only the last
+// Roll starts a new segment, whose number is above the given one. It syncs the old one first, so that only the last
 // can ever be torn.
-func (l *Log) Roll() error { return l.RollPast(0) }
-
-// RollPast is Roll to a segment whose number is above the given one.
-func (l *Log) RollPast(number uint32) error {
+func (l *Log) Roll(number uint32) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.syncing {

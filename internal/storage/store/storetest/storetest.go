@@ -39,6 +39,7 @@ type contents struct {
 	files    map[string]file
 	table    rows
 	capacity int64
+	others   int64  // bytes beyond that, which are not the store's
 	maxFiles int    // or zero for no limit
 	next     uint64 // what Random returns next
 }
@@ -135,6 +136,9 @@ func (d *Disk) Stall() (stalled <-chan struct{}, resume func()) {
 
 // SetCapacity sets the size of the disk, which may be less than is in use.
 func (d *Disk) SetCapacity(n int64) { d.edit(func() { d.capacity = n }) }
+
+// Crowd makes the disk ten times as large, and fills all the new room with other files.
+func (d *Disk) Crowd() { d.edit(func() { d.others = 9 * d.capacity }) }
 
 // SetMaxFiles sets how many inodes the disk has, or lifts the limit if n is zero. Saving the index needs some for a moment.
 func (d *Disk) SetMaxFiles(n int) { d.edit(func() { d.maxFiles = n }) }

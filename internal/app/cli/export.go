@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/export"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
+)
+
+type exportCommand struct {
+	Dir       string   `arg:"" help:"The folder to write. An earlier export in it is brought up to date."`
+	FromPeers []string `sep:"none" placeholder:"DIR" help:"Use no network: read the peers' folders that are anywhere below this one, and change nothing in them. May be repeated."`
+	caveatFlag
+}
+
+func (cmd *exportCommand) Run(ctx context.Context, g *globals) (err error) {
+	defer sayIfInterrupted(ctx, &err, "the export is not whole")
+	if len(cmd.FromPeers) > 0 {
+		return cmd.fromHeap(ctx, g)
+	}
+	return g.connect(func(c *client.Client) error {
+		salvage, err := c.Network().Salvage(ctx, c.Collection())
+		if err != nil {
+			return err
+		}
+		return cmd.write(ctx, g, c.Network().Genesis(), c.Collection(), salvage, g.fetchFrom(c.Network()))
+	})
+}
+
+func sayIfInterrupted(ctx context.Context, err *error, consequence string) {
+	if *err != nil && ctx.Err() != nil {
+		*err = fmt.Errorf("interrupted: %s; run the same command again to resume", consequence)
+	}
+}
+
+func (g *globals) fetchFrom(n *client.Network) export.Fetch {
+	return func(ctx context.Context, r *client.Remnant) ([]byte, error) {
+		ctx, cancel := g.bound(ctx)
+		defer cancel()
+		return n.Content(ctx, r)
+	}
+}
+
+func (cmd *exportCommand) fromHeap(ctx context.Context, g *globals) error {
+	heap, err := export.FindHeap(cmd.FromPeers, warn)
+	if err != nil {
+		return err
+	} else if len(heap.Stores) == 0 && !cmd.hasEarlier() {
+		return badInput("there is no peer's store in or below %s", strings.Join(cmd.FromPeers, " or "))
+	}
+	genesis, err := g.genesis()
+	if found := slices.Collect(maps.Values(heap.Networks)); g.Genesis == "" && g.Home == "" && len(found) == 1 {
+		genesis, err = found[0], nil
+		warn("going by the folders' own genesis, that of the network %v; to go by one that you trust, give --genesis", genesis.Network)
+	} else if err != nil {
+		return fmt.Errorf("the folders name %d networks: %w", len(found), err)
+	} else if other := heap.Networks[genesis.Network]; other != nil { // it may know of later stewards
+		verifier := proof.NewVerifier(genesis, 1)
+		_ = verifier.Follow(other.Successions) // it takes none that does not follow from those that it has
+		genesis.Successions = verifier.Successions()
+	}
+	var collection proof.Key
+	if g.Collection != nil {
+		collection = *g.Collection
+	} else if owner := g.keyIfAny(genesis); !owner.IsZero() {
+		collection = owner.Key()
+	}
+	salvage, err := heap.Salvage(ctx, genesis, collection)
+	if err != nil {
+		return err
+	} else if collection == (proof.Key{}) || len(salvage.Blocks)+len(heap.Lost) == 0 && !cmd.hasEarlier() {
+		return badInput("name a collection of the network %.8s with --collection; the folders have these: %v", genesis.Network, slices.Collect(maps.Keys(heap.Collections)))
+	}
+	return cmd.write(ctx, g, genesis, collection, salvage, heap.Bytes, heap.Lost...)
+}
+
+// keyIfAny returns the secret of the home for a network, or zero. It makes none.
+func (g *globals) keyIfAny(genesis *proof.Genesis) (secret proof.Secret) {
+	if dir, err := g.homeDir(genesis); err == nil {
+		secret, _ = inviterKey(dir) // a rescue needs no key
+	}
+	return secret
+}
+
+func (cmd *exportCommand) hasEarlier() bool { return genesisAt(home.GenesisPath(cmd.Dir)) != nil }
+
+func (cmd *exportCommand) write(ctx context.Context, g *globals, genesis *proof.Genesis, collection proof.Key, salvage *client.Salvage, fetch export.Fetch, lost ...export.Loss) error {
+	if len(salvage.Blocks)+len(salvage.Unsure)+len(salvage.Gaps) == 0 {
+		return fmt.Errorf("%w: the network has nothing of the collection %v", client.ErrAbsent, collection)
+	}
+	e, err := export.Write(ctx, cmd.Dir, g.keyIfAny(genesis), genesis, collection, salvage, lost...)
+	if err != nil {
+		return err
+	}
+	revisions := slices.Concat(e.Blocks...)
+	progress, stop := showProgress()
+	progress.Total.Store(bytesIn(revisions))
+	var missing atomic.Int64
+	err = export.Each(ctx, revisions, func(ctx context.Context, r *client.Remnant) error {
+		switch err := e.Keep(ctx, r, fetch); {
+		case err == nil:
+			progress.Done.Add(int64(r.Proof().Proposal.Size))
+		case !errors.Is(err, client.ErrRefused) || ctx.Err() != nil:
+			return err
+		case !r.Unsaved:
+			missing.Add(1)
+			warn("%v", err)
+		}
+		return nil
+	})
+	if stop(); err != nil {
+		return err
+	} else if err := e.Seal(); err != nil {
+		return err
+	}
+	unanchored := warnOfSalvage(e.Salvage)
+	if err := reportLost(e); err != nil {
+		return err
+	} else if missing.Load() > 0 {
+		return fmt.Errorf("%w: %s lacks the bytes of %d of %d revisions, and has all else; run this again when more peers can be had", client.ErrRefused, cmd.Dir, missing.Load(), len(revisions))
+	}
+	result := map[string]any{"blocks": len(e.Blocks), "revisions": len(revisions), "bytes": progress.Done.Load(), "fresh": len(e.Unsure)+len(e.Gaps) == 0, "gap": len(e.Gaps) > 0, "anchored": unanchored == 0}
+	err = g.print(result, "exported %d blocks with %d revisions, %v in all, to %s", len(e.Blocks), len(revisions), size(progress.Done.Load()), cmd.Dir)
+	return cmd.delivered(err, client.Caveat{Unconfirmed: len(e.Unsure) > 0, Gap: len(e.Gaps) > 0, Unanchored: unanchored > 0})
+}
+
+// reportLost names the revisions whose proofs an export has lost, and returns an error if there are any.
+func reportLost(e *export.Export) error {
+	for _, loss := range e.Lost {
+		warn("%v", loss)
+	}
+	if len(e.Lost) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s lacks the proofs of %d revisions, so their blocks may be absent or end on older ones; to mend that, export into it from more peers", client.ErrRefused, e.Dir, len(e.Lost))
+}
+
+func bytesIn(revisions []*client.Remnant) (n int64) {
+	for _, r := range revisions {
+		n += int64(r.Proof().Proposal.Size)
+	}
+	return n
+}
