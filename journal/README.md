@@ -92,3 +92,6 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 | transport | [1](bugs/transport-1.md), [2](bugs/transport-2.md), [3](bugs/transport-3.md), [4](bugs/transport-4.md), [5](bugs/transport-5.md), [6](bugs/transport-6.md), [7](bugs/transport-7.md), [8](bugs/transport-8.md), [9](bugs/transport-9.md), [10](bugs/transport-10.md), [11](bugs/transport-11.md), [12](bugs/transport-12.md), [13](bugs/transport-13.md), [14](bugs/transport-14.md), [15](bugs/transport-15.md), [16](bugs/transport-16.md), [17](bugs/transport-17.md), [18](bugs/transport-18.md), [19](bugs/transport-19.md), [20](bugs/transport-20.md), [21](bugs/transport-21.md), [22](bugs/transport-22.md), [23](bugs/transport-23.md), [24](bugs/transport-24.md), [25](bugs/transport-25.md), [26](bugs/transport-26.md), [27](bugs/transport-27.md), [28](bugs/transport-28.md), [29](bugs/transport-29.md), [30](bugs/transport-30.md), [40](bugs/transport-40.md), [41](bugs/transport-41.md), [42](bugs/transport-42.md), [43](bugs/transport-43.md), [44](bugs/transport-44.md), [45](bugs/transport-45.md), [46](bugs/transport-46.md), [47](bugs/transport-47.md), [48](bugs/transport-48.md), [49](bugs/transport-49.md), [50](bugs/transport-50.md), [51](bugs/transport-51.md), [60](bugs/transport-60.md), [62](bugs/transport-62.md), [63](bugs/transport-63.md), [64](bugs/transport-64.md), [65](bugs/transport-65.md), [70](bugs/transport-70.md), [80](bugs/transport-80.md), [90](bugs/transport-90.md), [110](bugs/transport-110.md), [130](bugs/transport-130.md), [140](bugs/transport-140.md), [160](bugs/transport-160.md), [170](bugs/transport-170.md), [172](bugs/transport-172.md), [180](bugs/transport-180.md), [190](bugs/transport-190.md), [191](bugs/transport-191.md), [200](bugs/transport-200.md), [220](bugs/transport-220.md) |
 | verdict | [1](bugs/verdict-1.md), [2](bugs/verdict-2.md), [3](bugs/verdict-3.md), [4](bugs/verdict-4.md), [5](bugs/verdict-5.md), [6](bugs/verdict-6.md), [7](bugs/verdict-7.md), [8](bugs/verdict-8.md), [9](bugs/verdict-9.md), [10](bugs/verdict-10.md), [11](bugs/verdict-11.md), [12](bugs/verdict-12.md), [13](bugs/verdict-13.md), [14](bugs/verdict-14.md), [15](bugs/verdict-15.md), [16](bugs/verdict-16.md), [17](bugs/verdict-17.md), [18](bugs/verdict-18.md), [19](bugs/verdict-19.md), [20](bugs/verdict-20.md), [21](bugs/verdict-21.md), [22](bugs/verdict-22.md), [23](bugs/verdict-23.md), [24](bugs/verdict-24.md), [25](bugs/verdict-25.md), [26](bugs/verdict-26.md), [27](bugs/verdict-27.md), [28](bugs/verdict-28.md), [29](bugs/verdict-29.md), [30](bugs/verdict-30.md), [40](bugs/verdict-40.md), [50](bugs/verdict-50.md), [60](bugs/verdict-60.md), [70](bugs/verdict-70.md), [80](bugs/verdict-80.md), [81](bugs/verdict-81.md), [90](bugs/verdict-90.md), [91](bugs/verdict-91.md), [92](bugs/verdict-92.md), [93](bugs/verdict-93.md), [94](bugs/verdict-94.md), [100](bugs/verdict-100.md), [101](bugs/verdict-101.md), [102](bugs/verdict-102.md), [103](bugs/verdict-103.md), [110](bugs/verdict-110.md), [111](bugs/verdict-111.md), [120](bugs/verdict-120.md), [121](bugs/verdict-121.md), [130](bugs/verdict-130.md), [131](bugs/verdict-131.md), [140](bugs/verdict-140.md), [141](bugs/verdict-141.md), [160](bugs/verdict-160.md), [161](bugs/verdict-161.md), [162](bugs/verdict-162.md), [163](bugs/verdict-163.md), [170](bugs/verdict-170.md), [171](bugs/verdict-171.md), [172](bugs/verdict-172.md), [173](bugs/verdict-173.md), [180](bugs/verdict-180.md) |
 | writes | [1](bugs/writes-1.md), [2](bugs/writes-2.md), [3](bugs/writes-3.md), [4](bugs/writes-4.md), [6](bugs/writes-6.md), [7](bugs/writes-7.md), [8](bugs/writes-8.md), [9](bugs/writes-9.md), [10](bugs/writes-10.md), [11](bugs/writes-11.md), [13](bugs/writes-13.md), [14](bugs/writes-14.md), [15](bugs/writes-15.md), [16](bugs/writes-16.md), [17](bugs/writes-17.md), [18](bugs/writes-18.md), [19](bugs/writes-19.md), [20](bugs/writes-20.md), [21](bugs/writes-21.md), [22](bugs/writes-22.md), [23](bugs/writes-23.md), [30](bugs/writes-30.md), [31](bugs/writes-31.md), [32](bugs/writes-32.md), [33](bugs/writes-33.md), [40](bugs/writes-40.md), [41](bugs/writes-41.md), [42](bugs/writes-42.md), [50](bugs/writes-50.md), [51](bugs/writes-51.md), [52](bugs/writes-52.md), [53](bugs/writes-53.md), [54](bugs/writes-54.md), [55](bugs/writes-55.md), [60](bugs/writes-60.md), [61](bugs/writes-61.md), [62](bugs/writes-62.md), [70](bugs/writes-70.md), [90](bugs/writes-90.md), [100](bugs/writes-100.md) |
+
+These were fixed after `df229703`:
+
