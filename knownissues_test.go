@@ -11,8 +11,7 @@ import (
 )
 
 var (
-	mark       = regexp.MustCompile(`knownbug\.Open(?:Timed)?\(t, ([^)]*)\)`)
-	bugName    = regexp.MustCompile(`[a-z]+-\d+`)
+	mark       = regexp.MustCompile(`knownbug\.Open(?:Timed)?\(t, "([^"]*)"`)
 	knownIssue = regexp.MustCompile(`(?m)^- \[?([a-z]+-\d+)\]?`)
 	testFunc   = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 	promiseRow = regexp.MustCompile(`(?m)^\| P(\d+[a-z]?) \|.*\| (.+) \|$`)
@@ -37,9 +36,7 @@ func markedBugs(t *testing.T) map[string]string {
 	bugs := map[string]string{}
 	eachTestFile(t, func(name, source string) {
 		for _, m := range mark.FindAllStringSubmatch(source, -1) {
-			for _, bug := range bugName.FindAllString(m[1], -1) {
-				bugs[bug] = name
-			}
+			bugs[m[1]] = name
 		}
 	})
 	return bugs

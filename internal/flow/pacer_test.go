@@ -80,7 +80,7 @@ func TestRepairTakesTheLineThatOthersLeaveAndKeepsItsQueueShort(t *testing.T) {
 
 // The line is that of the scenario home, and idle. A part that loses one of its packets takes another round trip, which is no sign of a queue.
 func TestRepairTakesAnIdleLineThatLosesOnePacketInAHundred(t *testing.T) {
-	if knownbug.Open(t, "transport-61") {
+	if knownbug.Open(t, "transport-61", "repair took .* of the line") {
 		return
 	}
 	const partTime, trip, jitter, lossyParts = 28 * time.Millisecond, 50 * time.Millisecond, 10 * time.Millisecond, 0.4

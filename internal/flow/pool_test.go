@@ -112,7 +112,7 @@ func TestMoreHonestTransfersThanFitStillKeepThePoolAtWork(t *testing.T) {
 
 // The reader has been silent for one long round trip when the crowd comes, and none of the crowd has had time to stall.
 func TestAReaderIsNotShutOutByTheFirstMomentOfAFlood(t *testing.T) {
-	if knownbug.Open(t, "transport-131") {
+	if knownbug.Open(t, "transport-131", "and refused when it asked again") {
 		return
 	}
 	const step = 200 * time.Millisecond
@@ -132,7 +132,7 @@ func TestAReaderIsNotShutOutByTheFirstMomentOfAFlood(t *testing.T) {
 
 // A reader holds more than each of a crowd that asks for short replies, which counts against it. After two seconds the crowd is marked, or has stalled.
 func TestAReaderThatHasShownItsSpeedOutlastsAFlood(t *testing.T) {
-	if knownbug.Open(t, "transport-131") {
+	if knownbug.Open(t, "transport-131", "the reader was evicted") {
 		return
 	}
 	const step = 100 * time.Millisecond
@@ -209,7 +209,7 @@ func TestACrowdThatMovesALittleDoesNotOutrankEveryNewcomer(t *testing.T) {
 
 // The reader comes in the midst of the crowd, and is evicted before it has had a round trip in which to show its speed.
 func TestAReaderThatBeginsWithAFloodIsNotShutOut(t *testing.T) {
-	if knownbug.Open(t, "transport-171") {
+	if knownbug.Open(t, "transport-171", "and refused when it asked again") {
 		return
 	}
 	const step = time.Millisecond

@@ -149,7 +149,7 @@ func TestAWriteWhoseDialIsRefusedFindsTheLiveOneOfTwoConnections(t *testing.T) {
 // A write begins with a request of the class of reads, which goes on the stream that an earlier read has left open.
 func TestAnOpenStreamOnADeadConnectionGivesWayToALiveOne(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-230") {
+	if knownbug.OpenTimed(t, "transport-230", "all the requests of 8 s failed") {
 		return
 	}
 	var dying tunnel

@@ -1,17 +1,20 @@
 // Package knownbug marks the test of an open bug as expected to fail.
 //
 //	func TestAWriteIsSaved(t *testing.T) {
-//		if knownbug.Open(t, "protocol-1") {
+//		if knownbug.Open(t, "protocol-1", "too few members could take part") {
 //			return
 //		}
 //		...
 //
 // A marked test still runs, in a process of its own, so that it may fail, panic or hang.
+// It must fail for its own reason: the mark has a regular expression, which the test's
+// output must match. If the test panics or hangs, the line that says so must match.
 // With KNOWN_BUGS=run in the environment the mark is ignored. Every bug that a mark
 // names is among the README's known issues, and has a file in journal/bugs.
 package knownbug
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -27,20 +30,23 @@ import (
 // The slowest of them waits for about five minutes.
 var hang = 8 * time.Minute
 
+// crash finds the line with which a test ends that has panicked or hung.
+var crash = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
+
 // Open marks a test that has no clock, and so gives the same result every time. It reports
 // whether it has run the test, in which case the caller returns. If the test passed, t fails.
-func Open(t *testing.T, bugs ...string) bool {
+func Open(t *testing.T, bug, reason string) bool {
 	t.Helper()
-	return expectFailure(t, bugs, t.Errorf)
+	return expectFailure(t, bug, regexp.MustCompile(reason), t.Errorf)
 }
 
 // OpenTimed is Open for a test that goes by the clock. That may pass by chance, so a pass is only logged.
-func OpenTimed(t *testing.T, bugs ...string) bool {
+func OpenTimed(t *testing.T, bug, reason string) bool {
 	t.Helper()
-	return expectFailure(t, bugs, t.Logf)
+	return expectFailure(t, bug, regexp.MustCompile(reason), t.Logf)
 }
 
-func expectFailure(t *testing.T, bugs []string, passed func(string, ...any)) bool {
+func expectFailure(t *testing.T, bug string, reason *regexp.Regexp, passed func(string, ...any)) bool {
 	t.Helper()
 	// KNOWN_BUGS=run shows a marked test's own failure, in which there is no gain to measure. It is off because the tests of open
 	// bugs would then fail every run. Set it while you work on one. No journal entry covers the variable; each bug's file in
@@ -49,18 +55,19 @@ func expectFailure(t *testing.T, bugs []string, passed func(string, ...any)) boo
 		return false
 	}
 	t.Parallel()
-	names := strings.Join(bugs, ", ")
 	output, err := runAlone(t)
 	var exit *exec.ExitError
 	switch {
 	case !strings.Contains(output, "=== RUN   "+t.Name()+"\n"):
-		t.Errorf("the test of %s did not start: %v\n%s", names, err, output)
+		t.Errorf("the test of %s did not start: %v\n%s", bug, err, output)
+	case errors.As(err, &exit) && !reason.MatchString(cmp.Or(crash.FindString(output), output)):
+		t.Errorf("the test of %s failed for another reason than %q:\n%s", bug, reason, quoted(output))
 	case errors.As(err, &exit):
-		t.Logf("KNOWN BUG %s: the test failed, as expected:\n%s", names, gist(output))
+		t.Logf("KNOWN BUG %s: the test failed, as expected:\n%s", bug, gist(output))
 	case strings.Contains(output, "--- SKIP: "+t.Name()+" "):
-		t.Skipf("the test of %s cannot run here:\n%s", names, gist(output))
+		t.Skipf("the test of %s cannot run here:\n%s", bug, gist(output))
 	default:
-		passed("KNOWN BUG %s: the test passed. If the bug is fixed, remove the mark and the known issue.", names)
+		passed("KNOWN BUG %s: the test passed. If the bug is fixed, remove the mark and the known issue.", bug)
 	}
 	return true
 }
@@ -97,9 +104,14 @@ func runAlone(t *testing.T) (string, error) {
 	return string(output), err
 }
 
-// gist returns the start of a test's output, quoted so that no line passes for a result of this process.
+// gist returns the start of a test's output, quoted.
 func gist(output string) string {
 	const maxLines = 20
 	lines := strings.Split(strings.TrimSpace(output), "\n")
-	return "> " + strings.Join(lines[:min(len(lines), maxLines)], "\n> ")
+	return quoted(strings.Join(lines[:min(len(lines), maxLines)], "\n"))
+}
+
+// quoted marks each line of a test's output, so that none passes for a result of this process.
+func quoted(output string) string {
+	return "> " + strings.ReplaceAll(strings.TrimSpace(output), "\n", "\n> ")
 }

@@ -11,10 +11,14 @@ import (
 // TestSubject is a marked test that behaves as its environment says.
 func TestSubject(t *testing.T) {
 	mark, behaviour, _ := strings.Cut(os.Getenv("KNOWNBUG_SUBJECT"), " ")
-	if behaviour == "hangs" {
+	reason := "the bug shows"
+	if strings.HasSuffix(behaviour, "hangs") {
 		hang = time.Second
 	}
-	if mark == "open" && Open(t, "example-1") || mark == "timed" && OpenTimed(t, "example-1") {
+	if behaviour == "hangs" {
+		reason = "test timed out"
+	}
+	if mark == "open" && Open(t, "example-1", reason) || mark == "timed" && OpenTimed(t, "example-1", reason) {
 		return
 	}
 	switch behaviour {
@@ -22,6 +26,11 @@ func TestSubject(t *testing.T) {
 		t.Fatal("the bug shows")
 	case "panics":
 		go panic("the bug shows")
+		time.Sleep(time.Hour)
+	case "fails otherwise":
+		t.Fatal("something else is wrong")
+	case "fails and hangs":
+		t.Error("the bug shows")
 		time.Sleep(time.Hour)
 	case "hangs":
 		time.Sleep(time.Hour)
@@ -38,6 +47,9 @@ func TestAMarkExpectsEveryKindOfFailureAndNoPass(t *testing.T) {
 		{"open panics", "", true, "failed, as expected"},
 		{"open hangs", "", true, "failed, as expected"},
 		{"open passes", "", false, "the test passed"},
+		{"open fails otherwise", "", false, "for another reason"},
+		{"open fails and hangs", "", false, "for another reason"},
+		{"timed fails otherwise", "", false, "for another reason"},
 		{"timed fails", "", true, "failed, as expected"},
 		{"timed passes", "", true, "the test passed"},
 		{"open fails", "run", false, "the bug shows"},

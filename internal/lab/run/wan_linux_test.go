@@ -80,12 +80,18 @@ func playScenario(t *testing.T, name string, cores int, known ...string) *figure
 	if err != nil {
 		t.Fatal(err)
 	}
+	if r.Violations > 0 { // which no mark of a known bug may hide
+		t.Fatalf("%d violations: %+v", r.Violations, r.Check)
+	}
+	if r.Void != "" {
+		t.Logf("THE RUN IS VOID, so a failure says nothing of the product: %s", r.Void)
+	}
 	r.Failures = slices.DeleteFunc(r.Failures, func(failure string) bool {
 		t.Log(failure)
 		return os.Getenv("KNOWN_BUGS") != "run" && slices.ContainsFunc(known, func(phrase string) bool { return strings.Contains(failure, phrase) })
 	})
 	if !r.Passed() {
-		t.Errorf("%d violations, failures %q, reads %+v, the delay line's lateness %+v", r.Violations, r.Failures, r.Reads, r.WANLateness)
+		t.Errorf("the run missed what it expects: %q, reads %+v, the delay line's lateness %+v", r.Failures, r.Reads, r.WANLateness)
 	}
 	return r
 }
@@ -99,7 +105,7 @@ func TestACrowdOfThreeTimesWhatNarrowLinesCarryIsServed(t *testing.T) {
 
 func TestACrowdOfTwentyTimesWhatNarrowLinesCarryIsPartlyServed(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "faults-2") {
+	if knownbug.OpenTimed(t, "faults-2", "the run missed what it expects") {
 		return
 	}
 	if inNamespace(t) {
@@ -111,7 +117,7 @@ func TestACrowdOfTwentyTimesWhatNarrowLinesCarryIsPartlyServed(t *testing.T) {
 func TestReadsInTownTakeAtMost200msAtP99WhileRepairRuns(t *testing.T) {
 	slow.Test(t)
 	t.Run("town", func(t *testing.T) {
-		if knownbug.OpenTimed(t, "faults-3") || !inNamespace(t) {
+		if knownbug.OpenTimed(t, "faults-3", "read p99 is .* is allowed") || !inNamespace(t) {
 			return
 		}
 		const boundMs = 200
@@ -139,7 +145,7 @@ func TestReadsAtHomeRarelyMiss(t *testing.T) {
 func TestASiegeFromAThousandAddressesFailsAtMostAFifthOfTheWrites(t *testing.T) {
 	slow.Test(t)
 	t.Run("siege", func(t *testing.T) {
-		if knownbug.OpenTimed(t, "outside-120") || !inNamespace(t) {
+		if knownbug.OpenTimed(t, "outside-120", "writes missed, and a fifth may|the run missed what it expects") || !inNamespace(t) {
 			return
 		}
 		if out, err := exec.Command("sh", "-c", "ip link set lo up && ip route add local 198.18.0.0/15 dev lo").CombinedOutput(); err != nil {

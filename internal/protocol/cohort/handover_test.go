@@ -316,7 +316,7 @@ func TestAGapHealsWithoutTheTermsThatWereTakenOverSince(t *testing.T) {
 
 // A writer that asks for no permit has left more unfinished writes at the other members than a full one has headroom for.
 func TestAFullMemberFinishesItsHandoverWhateverIsPending(t *testing.T) {
-	if knownbug.Open(t, "store-3") {
+	if knownbug.Open(t, "store-3", "with 64 proposals carried") {
 		return
 	}
 	net, data := prooftest.New(3, 4), make([]byte, proof.MaxBlockBytes)

@@ -104,7 +104,7 @@ func TestAStrangerCannotUseUpAnOwnersDeletes(t *testing.T) {
 // The owner has gathered votes and kept the proofs to itself, and a tombstone has superseded them.
 // The old member still has the proposals. The new one has opened its term, and has yet to inherit them.
 func TestANewMemberKnowsWhatExpiredProposalsWeigh(t *testing.T) {
-	if knownbug.Open(t, "store-15") {
+	if knownbug.Open(t, "store-15", "at the old members, and weighs") {
 		return
 	}
 	net, data := prooftest.New(3, 4), make([]byte, 100_000)
@@ -140,7 +140,7 @@ func TestANewMemberKnowsWhatExpiredProposalsWeigh(t *testing.T) {
 
 // The only member that has the pile is needed, and its line carries 10 Mbit/s.
 func TestOneWritersLargeProposalsCannotHoldUpAHandover(t *testing.T) {
-	if knownbug.Open(t, "store-16") {
+	if knownbug.Open(t, "store-16", "the handover took .*; <nil>") {
 		return
 	}
 	const bytesPerSecond = 1_250_000
@@ -236,7 +236,7 @@ func TestProofsThatWereKeptBackCannotTakeACollectionFarPastItsQuota(t *testing.T
 		"published, and was carried": {pending: true, all: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if !c.all && knownbug.Open(t, "store-19") {
+			if !c.all && knownbug.Open(t, "store-19", "MiB, with a quota of") {
 				return
 			}
 			next := succeed(net, old, c.gap)

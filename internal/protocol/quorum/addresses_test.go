@@ -408,7 +408,7 @@ func TestLiarsCannotSpendAWritesTimeOnSearches(t *testing.T) {
 // An honest member that the client has reached nearby moves far away, and its old port is closed.
 // Two liars refuse to vote, and give its old address. It answers every search at the new one.
 func TestAWriteFindsAMemberThatHasMovedFarAway(t *testing.T) {
-	if knownbug.Open(t, "writes-63") {
+	if knownbug.Open(t, "writes-63", "at a distance of .* too few members could take part") {
 		return
 	}
 	for far := 700 * time.Millisecond; far <= 1500*time.Millisecond; far += 25 * time.Millisecond {
@@ -498,7 +498,7 @@ func TestAWritesSearchesDoNotGrowWithItsPatience(t *testing.T) {
 
 // The term opens at the honest members after six of the write's ten seconds.
 func TestLiarsCannotSpendTheWaitForATermOnSearches(t *testing.T) {
-	if knownbug.Open(t, "writes-71") {
+	if knownbug.Open(t, "writes-71", "too few members could take part") {
 		return
 	}
 	c, client := disputedSlowLiar(t, nil)

@@ -428,7 +428,7 @@ func (c *liveCohort) silence(seats ...int) {
 
 // Two honest members have a write that a revocation cut short in this term, and one liar is silent.
 func TestASilentLiarCannotHoldUpAWriteBehindARevokedWritersProposal(t *testing.T) {
-	if knownbug.Open(t, "writes-5") {
+	if knownbug.Open(t, "writes-5", "a revoked writer's unfinished write") {
 		return
 	}
 	c, guest := newLiveCohort(t), prooftest.Secret("guest")
@@ -510,7 +510,7 @@ func TestAPrunePassesHoweverManyMembersHaveTheWriteThatRanIntoTheQuota(t *testin
 
 // The write that ran into the quota is pending at two members, and a third is silent. Nobody lies.
 func TestASilentMemberCannotHoldUpAPruneBehindAWriteThatRanIntoTheQuota(t *testing.T) {
-	if knownbug.Open(t, "writes-12") {
+	if knownbug.Open(t, "writes-12", "too few members could take part") {
 		return
 	}
 	c, data := newLiveCohort(t), []byte("first edition")

@@ -164,7 +164,7 @@ func TestAReadThatAnyHolderSatisfiesGoesOnIfTheFirstHasNothing(t *testing.T) {
 
 // Heads wait behind other readers' pieces, and pieces take time. Neither shows that a member is dead.
 func TestPiecesThatAreOnTheirWayAreNotAskedForAgainBecauseAFewHeadsAreQuick(t *testing.T) {
-	if knownbug.Open(t, "faults-3") {
+	if knownbug.Open(t, "faults-3", "pieces were sent twice") {
 		return
 	}
 	const size, late, sending = proof.MaxBlockBytes, farTrip * 3 / 10, farTrip / 2

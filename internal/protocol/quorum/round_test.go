@@ -445,7 +445,7 @@ func TestLiarsCannotLureAWriteThatKeepsLosingRacesAtDistantMembers(t *testing.T)
 
 // The same, but the rival gets ahead at one member only, which might as well be a liar.
 func TestLiarsCannotLureAWriteThatKeepsLosingRacesAtOneMember(t *testing.T) {
-	if knownbug.Open(t, "writes-43") {
+	if knownbug.Open(t, "writes-43", "other writers kept getting ahead") {
 		return
 	}
 	c := newLiveCohort(t)

@@ -445,7 +445,7 @@ func TestInheritingARivalAtTheTopLeavesAMemberAWitness(t *testing.T) {
 
 // Each proposal goes to f+1 members, none of which votes for more than the quota.
 func TestInheritingDoesNotTakeAMemberPastACollectionsQuota(t *testing.T) {
-	if knownbug.Open(t, "repair-94") {
+	if knownbug.Open(t, "repair-94", "bytes under a quota of") {
 		return
 	}
 	const size = 10_000
@@ -482,7 +482,7 @@ func TestAnHeirKnowsWhatProposalsWithContentWeigh(t *testing.T) {
 }
 
 func TestAnHeirKnowsWhatEmptyProposalsWeigh(t *testing.T) {
-	if knownbug.Open(t, "store-15") {
+	if knownbug.Open(t, "store-15", "at the old members, and weighs") {
 		return
 	}
 	if had, has := weightsAfterInheriting(t, 0); has < had {

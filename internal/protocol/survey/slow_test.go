@@ -148,7 +148,7 @@ func TestOneSlowMemberCannotHoldUpWhere(t *testing.T) {
 
 // Its answers are true, and each comes just before it would be called too slow. The others need a second for all the blocks.
 func TestOneMemberCannotHoldUpWhereAgainForEachBlock(t *testing.T) {
-	if knownbug.Open(t, "verdict-61") {
+	if knownbug.Open(t, "verdict-61", "the proofs of 100 empty blocks took") {
 		return
 	}
 	w := newWorld(7)

@@ -103,7 +103,7 @@ func TestAnOrderToPruneFreesSpaceThoughTheLastFileIsFullAndNoOtherCanBeMade(t *t
 
 // The index was last saved when the store was empty.
 func TestFilesWrittenSinceTheIndexWasSavedAreFreedWithNoFreeInodes(t *testing.T) {
-	if knownbug.Open(t, "store-100") {
+	if knownbug.Open(t, "store-100", "are still used") {
 		return
 	}
 	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
@@ -236,7 +236,7 @@ func TestAStoreWithNoFreeInodesReleasesACopyAndNotesThatFirst(t *testing.T) {
 }
 
 func TestAStoreWithNoFreeByteReleasesACopy(t *testing.T) {
-	if knownbug.Open(t, "store-113") {
+	if knownbug.Open(t, "store-113", "the store is full") {
 		return
 	}
 	w, r := newWorld(), inMemory(t, store.Options{})

@@ -82,7 +82,7 @@ func TestSlowDialsAllSucceedInTheEndThoughThereAreMoreThanThereIsRoomFor(t *test
 
 // Mute addresses keep twice the room in demand without a pause. Each true dial is made again for as long as a call would wait.
 func TestSlowDialsSucceedThoughMuteAddressesNeverStopComing(t *testing.T) {
-	if knownbug.OpenTimed(t, "transport-100") {
+	if knownbug.OpenTimed(t, "transport-100", "has no connection after") {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

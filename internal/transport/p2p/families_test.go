@@ -114,7 +114,7 @@ func TestAPeerAmongOthersWithOnlyIPv6TakesNoRelay(t *testing.T) {
 }
 
 func TestAPeerThatIsOpenOnlyOnIPv4IsReachedOverBothFamilies(t *testing.T) {
-	if knownbug.Open(t, "transport-210") {
+	if knownbug.Open(t, "transport-210", "over ip6, .* no addresses") {
 		return
 	}
 	both := []string{loopback4, loopback6}

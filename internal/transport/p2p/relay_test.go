@@ -257,7 +257,7 @@ func TestAReaderWithOnlyIPv4ReachesAHiddenPeerWhoseRelayHasIPv6Too(t *testing.T)
 
 // Nothing signs the addresses in a route that a neighbour brings, and a place is renewed over the connection that is open already.
 func TestAFalseAddressDoesNotReplaceARelaysWorkingOne(t *testing.T) {
-	if knownbug.Open(t, "outside-170") {
+	if knownbug.Open(t, "outside-170", "it announces only") {
 		return
 	}
 	_, relay := startPeer(t, proof.NewSecret())
