@@ -224,6 +224,34 @@ func (n *network) asStranger(args ...string) result {
 	return lanternpost(home, nil, append(args, flags...)...)
 }
 
+// awaitStamp waits until a block's newest revision that has bytes is served with a stamp.
+func (n *network) awaitStamp(name string) {
+	n.t.Helper()
+	type entry struct {
+		Revision string
+		Size     int
+	}
+	file := filepath.Join(n.t.TempDir(), "proof")
+	eventually(n.t, name+" is stamped", func() error {
+		var history []entry
+		if r := n.asStranger("log", name, "--json", "--timeout", "2s"); r.decode(&history) != nil {
+			return errors.New(r.String())
+		}
+		newest := slices.IndexFunc(history, func(e entry) bool { return e.Size > 0 })
+		if newest < 0 {
+			return nil
+		}
+		if r := n.asStranger("get", name, "--revision", history[newest].Revision, "--proof", file, "--allow-unconfirmed", "--timeout", "2s"); r.code != done {
+			return errors.New(r.String())
+		}
+		var checked struct{ Verdict string }
+		if r := lanternpost(n.Home, nil, "verify", file, "--json"); r.decode(&checked) != nil || checked.Verdict != "anchored" {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+}
+
 // whole waits until every seat shows a block's newest revision, and returns those peers.
 func (n *network) whole(name string) (holders []*node) {
 	n.t.Helper()

@@ -141,7 +141,7 @@ func (n *network) keepsAllThatWasReleased() {
 	s.exits(absent, "get", "withdrawn")
 	for _, proof := range n.matching("unstamped/*") {
 		// A writer's own copy has no stamp, so under every release it becomes unanchored once its term has ended.
-		if verdict := s.answers("verdict", "verify", proof)["verdict"]; verdict != "anchored" && verdict != "unanchored" {
+		if verdict := s.answers("verdict", "verify", proof)["verdict"]; verdict != "unanchored" {
 			n.t.Errorf("%s is %v", proof, verdict)
 		}
 		if _, err := os.Stat(filepath.Join(n.dir, "files", filepath.Base(proof))); err != nil { // it was pruned

@@ -147,11 +147,14 @@ func TestAdjacentReleasesWorkTogetherAndNoCallIsLost(t *testing.T) {
 	this, next := peers[0].Argv[0], buildNextRelease(script{t, n, n.Home})
 	level := n.awaitLevels("the level shows", func(l levels) bool { return l.Level > 0 && !l.CanRise }).Level
 	raise := []string{"raise-level", fmt.Sprint(level + 1)}
-	refusedFor := func(reason string, laggard *node) {
+	refusedFor := func(reason string, laggards []*node, atLeast int) {
 		t.Helper()
 		voter := script{t, n, stewards[0].Dir}
-		if r := voter.exits(refused, raise...); !strings.Contains(r.stderr, reason) || !strings.Contains(r.stderr, laggard.ID[:8]) {
-			t.Errorf("the reason does not name the %s and %s: %v", reason, laggard.Dir, r)
+		r := voter.exits(refused, raise...)
+		named := slices.DeleteFunc(n.withRole(laggards[0].Role), func(node *node) bool { return !strings.Contains(r.stderr, node.ID[:8]) })
+		wronged := slices.ContainsFunc(named, func(node *node) bool { return !slices.Contains(laggards, node) })
+		if !strings.Contains(r.stderr, reason) || len(named) < atLeast || wronged {
+			t.Errorf("the reason must name the %s, %d of those that are behind, and none that is not: %v", reason, atLeast, r)
 		}
 		voter.equal(strings.TrimSpace(voter.exits(done, "motions", "--json").stdout), "[]")
 	}
@@ -161,14 +164,14 @@ func TestAdjacentReleasesWorkTogetherAndNoCallIsLost(t *testing.T) {
 	letter, _ := l.save("letter", 200_000)
 
 	n.swap(next, stewards[:2]...)
-	refusedFor("stewards that the ledger needs", stewards[3])
+	refusedFor("stewards that the ledger needs", stewards[2:], 2)
 	if n.hasNextRule() {
 		t.Error("the new rule is in force before the level has risen")
 	}
 	n.swap(next, stewards[2])
 	n.swap(next, peers[:4]...)
 	l.works("with half of the peers upgraded")
-	refusedFor("members that a write needs", peers[5])
+	refusedFor("members that a write needs", peers[4:], 3) // it gives one cohort, which seats seven of the eight
 	n.swap(next, peers[4:]...)
 
 	turned := peers[0]

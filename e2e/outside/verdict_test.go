@@ -310,8 +310,16 @@ func TestACopyThatReturnsFromALostTermIsReportedIfItClashes(t *testing.T) {
 	for _, name := range []string{"created", "overwritten", "deleted", "untouched"} {
 		originals[name], _ = l.save(name, 100)
 	}
+	for _, name := range busy {
+		l.retry(put, name, 100)
+	}
+	// A proof that is away without a stamp while its term closes is rightly unanchored, so the backup must have none.
+	n.kill(peers[:6]...)
+	for _, name := range slices.AppendSeq(slices.Clone(busy), maps.Keys(originals)) {
+		n.awaitStamp(name)
+	}
 	oldDisk := n.backUp(peers[6])
-	n.kill(peers...)
+	n.kill(peers[6])
 	n.wipe(peers...)
 	n.start(peers...)
 	for name := range originals {
