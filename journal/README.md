@@ -43,6 +43,7 @@ A bug's name gives the area or the check in which it was found.
 
 Most of these were tried in vain, or only in part. Each file says what was tried, or that nothing was, and [the README](../README.md#known-issues) says what to do meanwhile.
 
+- [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
 - [store-19](bugs/store-19.md): An owner can publish any number of proofs that it has kept back, though its quota is spent
@@ -66,6 +67,7 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 - [transport-131](bugs/transport-131.md): The first moment of a flood can evict an honest reader, and get it refused
 - [transport-171](bugs/transport-171.md): A reader that begins with a flood, or is very slow, can be refused for some seconds
 - [transport-181](bugs/transport-181.md): When every line is full, caches add to the load, and more large reads are refused
+- [repair-400](bugs/repair-400.md): A member on a slow line does not catch up while its cohorts are busy
 - [transport-61](bugs/transport-61.md): On busy home lines, repair now and then ends after the lab's deadline
 - [faults-3](bugs/faults-3.md): Reads on real lines take longer than 200 ms at p99
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/steward"
@@ -108,11 +109,25 @@ func TestAPeerThatHasLeftIsNotListedAsLive(t *testing.T) {
 	}
 }
 
-func TestThreeStewardsReplaceADeadPeerAndEndItsLease(t *testing.T) {
+// withOneStewardOff runs a test in which three stewards of four start: once with their operators' word that the fourth is off, and once unaided.
+func withOneStewardOff(t *testing.T, test func(t *testing.T, excuse func(*network, *daemon))) {
 	t.Parallel()
+	t.Run("excused", func(t *testing.T) { test(t, (*network).doWithout) })
+	t.Run("unaided", func(t *testing.T) {
+		if !knownbug.Open(t, "stewards-400", "this steward is catching up with the others") {
+			test(t, func(*network, *daemon) {})
+		}
+	})
+}
+
+func TestThreeStewardsReplaceADeadPeerAndEndItsLease(t *testing.T) {
+	withOneStewardOff(t, threeReplaceADeadPeer)
+}
+
+func threeReplaceADeadPeer(t *testing.T, excuse func(*network, *daemon)) {
 	n := newNetwork(t)
 	live := n.stewards[:3]
-	n.doWithout(n.stewards[3])
+	excuse(n, n.stewards[3])
 	n.start(live...)
 	peers := n.join(live[0], 5)
 	old := n.route(live[0]).Charter
@@ -284,7 +299,10 @@ func TestStewardWithOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 }
 
 func TestLedgerSurvivesAllStewardsStoppingAndBlamesNoPeer(t *testing.T) {
-	t.Parallel()
+	withOneStewardOff(t, ledgerSurvivesAllStopping)
+}
+
+func ledgerSurvivesAllStopping(t *testing.T, excuse func(*network, *daemon)) {
 	n := newNetwork(t)
 	n.checkpointOften()
 	n.start(n.stewards...)
@@ -295,7 +313,7 @@ func TestLedgerSurvivesAllStewardsStoppingAndBlamesNoPeer(t *testing.T) {
 		d.stop()
 	}
 
-	n.doWithout(n.stewards[3])
+	excuse(n, n.stewards[3])
 	n.launch(n.stewards[:2]...)
 	time.Sleep(n.genesis.Timing.Silence.Std())
 	if _, err := call[*wire.Lease](p, n.stewards[0], p.heartbeat()); err == nil {

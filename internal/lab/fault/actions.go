@@ -17,6 +17,7 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/peer"
+	"lanternpost.org/lanternpost/internal/wire"
 )
 
 const (
@@ -66,6 +67,30 @@ func (s *strike) hit(ctx context.Context, n *testbed.Node, begun func()) error {
 	return nil
 }
 
+// checkUnseated fails unless the ledger has a peer as leaving, and has moved all its seats.
+func (s *strike) checkUnseated(ctx context.Context, n *testbed.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	for ask := new(wire.ListPeers); ; {
+		page, err := testbed.AskStewards[*wire.Peers](ctx, s.Bed, ask)
+		if err != nil {
+			return fmt.Errorf("ask whether its seats have moved: %w", err)
+		}
+		for _, p := range page.Peers {
+			if ask.After = p.ID; p.ID != n.ID {
+				continue
+			}
+			if !p.Leaving || len(p.Seats) > 0 {
+				return fmt.Errorf("its leave had not moved its seats when it was switched off (leaving: %t; seats: %d)", p.Leaving, len(p.Seats))
+			}
+			return nil
+		}
+		if !page.More {
+			return errors.New("the ledger does not list it")
+		}
+	}
+}
+
 func (s *strike) detail() string {
 	switch s.Do {
 	case scenario.Lie:
@@ -95,16 +120,16 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 		return n.Start, nil
 	case scenario.Rotate:
 		return func() error {
-			ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.For, leaveTimeout))
+			allowed, cancel := context.WithTimeout(ctx, cmp.Or(s.For, leaveTimeout))
 			defer cancel()
-			err := n.Leave(ctx)
+			err := n.Leave(allowed)
 			if err != nil && n.Harmed() && strings.Contains(err.Error(), peer.ErrUnaccounted.Error()) {
 				return nil // another fault has harmed its store, and it has rightly said so
 			}
-			if s.For == 0 || ctx.Err() == nil {
+			if s.For == 0 || allowed.Err() == nil {
 				return err
 			}
-			return nil // it was to be switched off by now, finished or not
+			return s.checkUnseated(ctx, n) // it was to be switched off by now, though it may still have copies
 		}, nil
 	case scenario.Pause:
 		return n.Resume, n.Pause()

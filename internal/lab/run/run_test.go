@@ -142,3 +142,10 @@ func TestARevisionThatIsNotReadBackIsLookedForOnTheDisks(t *testing.T) {
 		t.Errorf("on a disk that has rotted: %+v", found)
 	}
 }
+
+func TestALeaveThatDoesNothingFailsTheRun(t *testing.T) {
+	r := play(t, `fault = [{ do = "rotate", peers = 1, for = "1ns" }]`, "0,0,load,old,4096\n0,1,get,old,0\n")
+	if !strings.Contains(strings.Join(r.Failures, "\n"), "had not moved its seats") {
+		t.Errorf("the failures are %q", r.Failures)
+	}
+}

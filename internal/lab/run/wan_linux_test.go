@@ -141,6 +141,15 @@ func TestReadsAtHomeRarelyMiss(t *testing.T) {
 	})
 }
 
+func TestRepairEndsInWorldWhileTheLoadGoesOn(t *testing.T) {
+	slow.Test(t)
+	t.Run("world", func(t *testing.T) {
+		if !knownbug.OpenTimed(t, "repair-400", "the run missed what it expects: .*repair had not finished") && inNamespace(t) {
+			playScenario(t, "world", 2)
+		}
+	})
+}
+
 // This is siege.toml from 1,024 addresses. It fills five cores for a minute, and is a subtest for the same reason as town.
 func TestASiegeFromAThousandAddressesFailsAtMostAFifthOfTheWrites(t *testing.T) {
 	slow.Test(t)
