@@ -97,3 +97,4 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 
 These were fixed after `df229703`:
 
+- [stewards-340](bugs/stewards-340.md): Backups from before a change of council began a second history, and could replace the true one

@@ -10,6 +10,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -170,6 +171,16 @@ func (n *endorser) get(number proof.Term) (proof.SignedEpoch, bool) {
 	defer n.mu.RUnlock()
 	e, ok := n.done[number]
 	return e, ok
+}
+
+// contradicts reports whether a log has another epoch in the place of one that is signed here.
+func (n *endorser) contradicts(log record.EpochLog) bool {
+	for i, hash := range log.Latest {
+		if e, ok := n.get(proof.Term(len(log.Volumes)*record.VolumeEpochs + i + 1)); ok && e.Hash() != hash {
+			return true
+		}
+	}
+	return false
 }
 
 // backlog returns the number of epochs that lack a quorum.

@@ -17,8 +17,10 @@ import (
 )
 
 var (
-	errTooOften = fmt.Errorf("%w: over this sender's rate", wire.ErrBusy)
-	errNotAPeer = fmt.Errorf("%w: only admitted peers may ask this", wire.ErrForbidden)
+	errTooOften   = fmt.Errorf("%w: over this sender's rate", wire.ErrBusy)
+	errForked     = fmt.Errorf("%w: this steward holds a second history, and takes no part", wire.ErrBusy)
+	errOldCouncil = fmt.Errorf("%w: this steward has not heard of the sender's council", wire.ErrMissing)
+	errNotAPeer   = fmt.Errorf("%w: only admitted peers may ask this", wire.ErrForbidden)
 )
 
 // Handle implements rpc.Handler.
@@ -34,6 +36,12 @@ func (s *steward) Handle(from proof.Key, request wire.Message) wire.Message {
 func (s *steward) HandleSoon(from proof.Key, request wire.Message, later func(wire.Message)) wire.Message {
 	if (rpc.Is[*wire.AskLedger](request) || rpc.Is[*wire.AskWaiting](request)) && s.lacksRoom() {
 		return refuseForWantOfRoom(from, request)
+	}
+	if s.course() == ledger.Forked { // nobody may take its blocks, checkpoints or signatures
+		if rpc.Is[*wire.AskWaiting](request) {
+			return &wire.Waiting{Wait: wire.WaitForked, Runs: wire.ThisProgram(s.peerServer.Release)}
+		}
+		return wire.Fail(errForked)
 	}
 	if reply := s.engine.Handle(from, request); reply != nil {
 		if waiting, ok := reply.(*wire.Waiting); ok {
@@ -63,14 +71,20 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		return s.listMarks(from, m)
 	case *wire.Vouch:
 		return pass.Vouch(s.verifier, s.identity, from, m, s.Now())
+	case *wire.ShowCouncil:
+		s.hearOfCouncil(m)
+		return new(wire.Done), nil
 	case *wire.Heartbeat:
+		if m.Successions > len(s.verifier.Successions()) {
+			return nil, errOldCouncil
+		}
 		s.hearWitness(from, m.Witnessed)
 		s.peerClocks.note(from, m.Clock)
 	case *wire.AskLedger:
 		s.compare(m.Equivocation)
 	}
 	restores := s.replica.restores.Load()
-	if !s.replica.caughtUp.Load() {
+	if !s.replica.caughtUp.Load() || s.course() != ledger.OnCourse {
 		return nil, stewardship.ErrCatchingUp
 	}
 	reply, err := s.answerFromLedger(from, request)

@@ -159,7 +159,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Log.Info("steward started", "id", identity.Key().Short(), "addrs", node.Addrs(), "consensus", s.ConsensusListen)
 
 	var tasks sync.WaitGroup
-	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepEpochLog, s.keepMarks, s.keepWitness, s.keepClock, s.watchRoom} {
+	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepEpochLog, s.keepMarks, s.keepWitness, s.keepClock, s.watchRoom, s.showCouncil} {
 		tasks.Go(task)
 	}
 	err = s.engine.Run(ctx)

@@ -2,9 +2,15 @@ package steward
 
 import (
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"sync"
 
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -51,4 +57,77 @@ func (s *steward) saveSuccessions() {
 	if err := s.successions.save(); err != nil {
 		s.Log.Warn("the change of council is not saved", "err", err)
 	}
+}
+
+// Stewards from backups that are older than a change of council are a whole council in their own eyes. They would
+// turn the newer stewards away, and could not check the peers' epochs. So whoever knows of the change shows it to
+// them: a peer when its heartbeat is refused, a steward when it is taken for a stranger, and anyone whom they ask.
+
+// course judges this steward's ledger by all the successions that it knows of.
+func (s *steward) course() ledger.Course {
+	known := s.verifier.Successions()
+	// The signed epochs give a second history away even before its blocks have been replayed.
+	for i := range known {
+		if e, ok := s.endorser.get(known[i].From); ok && int(e.Council) <= i {
+			return ledger.Forked
+		}
+	}
+	return ledger.Query(s.read, func(l *ledger.State) ledger.Course { return l.Course(known) })
+}
+
+// hearOfCouncil takes successions, and then the epochs that could not be checked without them.
+func (s *steward) hearOfCouncil(m *wire.ShowCouncil) {
+	if s.verifier.Follow(m.Successions) == nil {
+		s.compare(m.Witnessed)
+	}
+}
+
+// maxAsked is how many of its ledger's peers a steward asks for successions. It takes only one that is honest and still at its address.
+const maxAsked = 64
+
+// askForSuccessions asks the seeds and some peers, who send no heartbeats to a steward that has retired. It does not wait.
+func (s *steward) askForSuccessions() {
+	var peers []proof.Contact
+	s.read(func(l *ledger.State) {
+		for id := range l.Watched(s.identity.Key()) {
+			peers = append(peers, l.Contact(id))
+		}
+	})
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	request := &wire.Locate{Successions: len(s.verifier.Successions())}
+	for _, to := range slices.Concat(s.Genesis.Seeds, peers[:min(len(peers), maxAsked)]) {
+		s.caller.Go(to, request, 2*s.timing.Heartbeat.Std(), func(reply wire.Message, _ error) {
+			if located, ok := reply.(*wire.Located); ok {
+				_ = s.verifier.Follow(located.Successions) // they prove themselves, or are ignored
+			}
+		})
+	}
+}
+
+// showCouncil shows the successions to each colleague who takes this steward for a stranger.
+// It looks often enough to reach one that has just started while that still waits for witnesses.
+func (s *steward) showCouncil() {
+	heartbeat, probe := s.timing.Heartbeat.Std(), new(wire.Endorsements)
+	for s.sleep(heartbeat / 2) {
+		if s.seat() < 0 || len(s.verifier.Successions()) == 0 {
+			continue
+		}
+		for _, other := range s.verifier.Council() {
+			if other.ID == s.identity.Key() {
+				continue
+			}
+			s.caller.Go(other.Contact, probe, heartbeat, func(reply wire.Message, err error) {
+				if errors.Is(rpc.NewAnswer(other.Contact, probe, reply, err).Err, wire.ErrForbidden) {
+					go s.caller.Go(other.Contact, wire.CouncilOf(s.verifier), council.Timeout, func(wire.Message, error) {})
+				}
+			})
+		}
+	}
+}
+
+// Contradicts implements comet.Machine. A snapshot that it cannot read is left for Restore to explain.
+func (m machine) Contradicts(snapshot []byte) bool {
+	offered, err := ledger.Restore(m.Genesis, snapshot)
+	return err == nil && (offered.Course(m.verifier.Successions()) == ledger.Forked || m.endorser.contradicts(offered.EpochLog()) ||
+		ledger.Query(m.read, func(l *ledger.State) bool { return l.Contradicts(offered) }))
 }

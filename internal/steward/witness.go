@@ -3,6 +3,7 @@ package steward
 import (
 	"context"
 
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -12,11 +13,12 @@ import (
 // A steward cannot tell a restored backup from a crash, and if a quorum came back
 // from backups they would agree on a second history. So peers bear witness: each
 // heartbeat carries the highest signed epoch that its sender has seen, and a
-// steward whose ledger is short of that does not vote.
+// steward whose ledger is short of that does not vote. If the epoch is a later
+// council's, the steward must first learn of that council; see successions.go.
 
 // Behind implements comet.Machine.
 func (m machine) Behind() bool {
-	return ledger.Query(m.read, (*ledger.State).Status).Epoch < m.verifier.HighestEpoch()
+	return ledger.Query(m.read, (*ledger.State).Status).Epoch < m.verifier.HighestEpoch() || m.course() != ledger.OnCourse
 }
 
 // AwaitWitnesses implements comet.Machine. It waits for every peer that the ledger
@@ -25,19 +27,24 @@ func (m machine) AwaitWitnesses(ctx context.Context) {
 	heartbeat := m.timing.Heartbeat.Std()
 	ctx, cancel := context.WithTimeout(ctx, 2*heartbeat)
 	defer cancel()
+	m.askForSuccessions()
 	for ctx.Err() == nil && !m.allTestified() {
 		m.await(ctx.Done(), heartbeat/20)
 	}
 }
 
+// allTestified is false of a ledger that has begun and expects nobody, since that may be a backup from before the peers joined.
 func (s *steward) allTestified() bool {
 	return ledger.Query(s.read, func(l *ledger.State) bool {
+		some := s.engine.Height() == 0
 		for peer, silent := range l.Watched(s.identity.Key()) {
-			if _, heard := s.testified.Get(peer); !heard && !silent {
+			_, heard := s.testified.Get(peer)
+			if !heard && !silent {
 				return false
 			}
+			some = some || heard
 		}
-		return true
+		return some
 	})
 }
 
@@ -81,7 +88,7 @@ func (s *steward) compare(epochs wire.Witnessed) {
 // keepWitness keeps what the verifier has witnessed on disk, and says when that shows trouble.
 func (s *steward) keepWitness() {
 	var stuckAt proof.Term
-	for running, stuck, reported := true, false, false; running; {
+	for running, stuck, reported, forked := true, false, false, false; running; {
 		running = s.sleep(s.timing.Heartbeat.Std())
 		s.saveSuccessions() // those that it has only been told of
 		if _, err := s.witness.Save(); err != nil {
@@ -91,10 +98,14 @@ func (s *steward) keepWitness() {
 			reported = true
 			s.Log.Error("the stewards have signed two different epochs of one number", "epoch", pair[0].Number)
 		}
+		if !forked && s.course() == ledger.Forked {
+			forked = true
+			s.Log.Error("this steward " + council.Explain(&wire.Waiting{Wait: wire.WaitForked}))
+		}
 		epoch, highest := ledger.Query(s.read, (*ledger.State).Status).Epoch, s.verifier.HighestEpoch()
 		wasStuck := stuck
 		stuck, stuckAt = epoch < highest && epoch == stuckAt && !s.engine.Halted() && s.engine.Overdue() > s.timing.Lease.Std(), epoch
-		if stuck && !wasStuck {
+		if stuck && !wasStuck && !forked {
 			s.Log.Error("this steward's ledger is older than an epoch that others hold, so it does not vote; start a steward that has the newer ledger",
 				"epoch", epoch, "held", highest)
 		}

@@ -12,6 +12,7 @@ func init() {
 	define[AskProgress](131, Control, small)
 	define[Progress](132, Control, large)
 	define[FetchCheckpoint](133, Repair, small)
+	define[ShowCouncil](134, Control, 64*small)
 }
 
 // MaxEndorsements is the most epochs in one message.
@@ -66,6 +67,21 @@ const witnessedBytes = 8 * small
 
 func (w *Witnessed) Code(c *codec.Coder) {
 	codec.List(c, (*[]proof.SignedEpoch)(w), proof.MaxWitnessed)
+}
+
+// ShowCouncil tells a steward of changes of council that it seems to lack, as one does that has come back from a backup.
+// They prove themselves, so anyone may send it. The reply is Done, or a failure from a release that lacks the message.
+type ShowCouncil struct {
+	Successions []proof.Succession
+	Witnessed   Witnessed
+}
+
+// CouncilOf returns what a verifier has to show.
+func CouncilOf(v *proof.Verifier) *ShowCouncil { return &ShowCouncil{v.Successions(), v.Witnessed()} }
+
+func (m *ShowCouncil) Code(c *codec.Coder) {
+	codec.List(c, &m.Successions, MaxSuccessions)
+	m.Witnessed.Code(c)
 }
 
 // MaxCheckpoints is how many checkpoints a steward keeps.

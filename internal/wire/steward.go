@@ -38,6 +38,7 @@ func init() {
 
 // Heartbeat tells a steward that the sender is alive. The reply is a Lease, at
 // once and also to a sender that the ledger does not know. It enrols nobody.
+// A steward that knows fewer Successions than the sender answers ErrMissing, and is then sent ShowCouncil.
 type Heartbeat struct {
 	VotingKey   proof.Key // only charters that name it are leased
 	Successions int       // how many changes of stewards the sender knows

@@ -58,11 +58,17 @@ func Explain(s *wire.Waiting) string {
 			"Start a steward that has the newest ledger, or restore the newest backup. If this network has never run, start it with --found."
 	case s.Wait == wire.WaitForRoom:
 		return "has a disk that takes no writes, and counts as missing until it does. Make room on it, and it goes on by itself."
+	case s.Wait == wire.WaitForked:
+		return "holds a second history: its ledger went on without a change of council that the stewards had signed, as after a return from backups. It takes no part. " + giveUpLedger
+	case s.Wait == wire.WaitContradicted:
+		return fmt.Sprintf("keeps its ledger, which that of %s contradicts, so there are two histories. Decide which one the network keeps. %s", missing, giveUpLedger)
 	case len(s.Unreached) > 0:
 		return fmt.Sprintf("cannot connect to the address for stewards of %s. Check that address, the firewalls and --consensus.", names(s.Unreached))
 	}
 	return ""
 }
+
+const giveUpLedger = "To have a steward give up its history, stop it, move all but identity.key and genesis.json out of its folder, and start it again."
 
 // ExplainAll returns a sentence or two for each group of stewards that say the same of their trouble, in the order of their seats.
 func ExplainAll(stewards proof.Council, answers map[proof.Key]*wire.Waiting) (sentences []string) {

@@ -184,6 +184,7 @@ type beat struct {
 	council proof.Council
 	from    []proof.Contact
 	leases  []*wire.Lease
+	unaware []proof.Contact // the stewards who have not heard of that council
 }
 
 func (a *Agent) beat(link rpc.Link) *beat {
@@ -207,6 +208,9 @@ func (a *Agent) beat(link rpc.Link) *beat {
 			break
 		}
 		lease, err := rpc.As[*wire.Lease](answer)
+		if errors.Is(err, wire.ErrMissing) {
+			b.unaware = append(b.unaware, answer.From)
+		}
 		if err != nil {
 			continue
 		}
@@ -273,6 +277,11 @@ func attested[T cmp.Ordered](b *beat, figure func(*wire.Lease) T) T {
 
 // heed acts on a beat, and reports whether that left nothing to ask about soon.
 func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
+	for _, steward := range b.unaware {
+		a.background(task, "council/"+steward.ID.String(), func(link rpc.Link) {
+			_, _ = rpc.Call[*wire.Done](link, steward, wire.CouncilOf(a.verifier), council.Timeout) // the next beat shows whether it arrived
+		})
+	}
 	if len(b.leases) > b.council.Faults() && !a.heedLevel(b) {
 		return false
 	}

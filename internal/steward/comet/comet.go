@@ -13,6 +13,7 @@
 //	shown         the highest commit that another steward has shown it at a start
 //	checkpoints/  the two newest checkpoints
 //	data/         CometBFT's blocks since the older of them, its state and its log
+//	replaced/     the data/ that a fetched checkpoint last took the place of, with its checkpoints; it may be removed
 //	damaged/      a data/ that was found damaged, if any was, and damaged.2/ and so on; they may be removed
 package comet
 
@@ -29,6 +30,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -42,6 +44,8 @@ type Machine interface {
 	Snapshot() []byte
 	// Restore replaces the state. An empty snapshot is the state at genesis.
 	Restore(snapshot []byte) error
+	// Contradicts reports whether the snapshot of a later block is from another history.
+	Contradicts(snapshot []byte) bool
 
 	// Behind reports whether the machine has been shown the outcome of a block
 	// that it has yet to apply. A steward does not vote while that is so.
@@ -125,6 +129,8 @@ type Engine struct {
 	foundShort atomic.Bool  // meanwhile an epoch has shown that the ledger goes on beyond shortAt, so it signs nothing
 	shortAt    atomic.Int64 // its last block then
 	standing   standing
+
+	contradicting []wire.Checkpoint // the last few that were fetched and refused; it belongs to Run
 
 	mu   sync.RWMutex
 	disk *disk    // nil while the data is closed

@@ -43,8 +43,13 @@ func openDisk(c Config, cp *checkpoint, fail func(error)) (*disk, error) {
 		err = d.verify(cp.Height)
 	}
 	if err == nil && !d.leadsOnFrom(cp.Height) {
-		d.close()
-		err = errors.Join(os.RemoveAll(d.dir), d.open())
+		hasBlocks := d.blocks().Height() > 0
+		if d.close(); hasBlocks {
+			err = keepReplaced(c)
+		}
+		if err == nil {
+			err = errors.Join(os.RemoveAll(d.dir), d.open())
+		}
 		if err == nil && cp.Height > 0 {
 			err = d.bootstrap(cp)
 		}
@@ -134,6 +139,22 @@ func setAside(c Config) error {
 		}
 		aside = filepath.Join(c.Dir, fmt.Sprint("damaged.", n))
 	}
+}
+
+// keepReplaced moves CometBFT's data to replaced/, in case the checkpoint that takes its place is from another history after all.
+// Only the last is kept, so that a steward which often falls behind does not fill its disk.
+func keepReplaced(c Config) error {
+	aside := filepath.Join(c.Dir, "replaced")
+	from, to := checkpointsIn(c.Dir), checkpointsIn(aside)
+	if err := errors.Join(os.RemoveAll(aside), os.MkdirAll(string(to), 0o700)); err != nil {
+		return err
+	}
+	if len(from.list()) > 0 { // the data leads on from the older one
+		if err := os.CopyFS(string(to), os.DirFS(string(from))); err != nil {
+			return err
+		}
+	}
+	return os.Rename(filepath.Join(c.Dir, config.DefaultDataDir), filepath.Join(aside, config.DefaultDataDir))
 }
 
 func (d *disk) close() {

@@ -38,6 +38,7 @@ func (m *scale) Apply(b Block) Outcome {
 
 func (*scale) Snapshot() []byte               { return nil }
 func (*scale) Restore([]byte) error           { return nil }
+func (*scale) Contradicts([]byte) bool        { return false }
 func (*scale) Behind() bool                   { return false }
 func (*scale) AwaitWitnesses(context.Context) {}
 

@@ -14,6 +14,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -361,6 +362,7 @@ func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 		e.standing.wait(wire.NoWait, nil)
 		if e.Height() != before {
 			waiting = false
+			e.standing.contradictedBy(nil)
 			continue
 		}
 		// Between two blocks CometBFT sleeps until a time by the wall clock, and a step at that moment lengthens the sleep.
@@ -391,10 +393,11 @@ func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 }
 
 // fetchCheckpoint gets the newest checkpoint above height for which an honest
-// steward must be vouching. It returns errLeftBehind if it did.
+// steward must be vouching. It returns errLeftBehind if it did. It takes none from another history.
 func (e *Engine) fetchCheckpoint(l rpc.Link, reports []report, height int64) error {
 	var best wire.Checkpoint
-	var sources []proof.Contact
+	var sources, rivals []proof.Contact
+	defer func() { e.standing.contradictedBy(rivals) }()
 	for _, r := range reports {
 		for _, id := range r.Checkpoints {
 			var holders []proof.Contact
@@ -403,7 +406,9 @@ func (e *Engine) fetchCheckpoint(l rpc.Link, reports []report, height int64) err
 					holders = append(holders, other.from)
 				}
 			}
-			if id.Height > max(height, best.Height) && len(holders) > e.Verifier.Council().Faults() {
+			if slices.Contains(e.contradicting, id) {
+				rivals = holders
+			} else if id.Height > max(height, best.Height) && len(holders) > e.Verifier.Council().Faults() {
 				best, sources = id, holders
 			}
 		}
@@ -412,6 +417,14 @@ func (e *Engine) fetchCheckpoint(l rpc.Link, reports []report, height int64) err
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	for _, source := range sources {
 		file, err := download(l, source, best)
+		var cp checkpoint
+		if err == nil && codec.Decode(file, &cp) == nil && e.machine.Contradicts(cp.Snapshot) {
+			if e.Height() < best.Height { // or else this steward has gone past it during the download
+				rivals, e.contradicting = sources, append(e.contradicting[max(len(e.contradicting)-wire.MaxCheckpoints, 0):], best)
+				e.Log.Error("other stewards offer a ledger that contradicts this one's, so there are two histories; it keeps its own", "block", best.Height, "from", source.ID.Short())
+			}
+			return nil
+		}
 		if err == nil {
 			e.Log.Info("fetched a checkpoint", "block", best.Height, "bytes", best.Bytes, "from", source.ID.Short())
 			return cmp.Or(e.checkpoints.write(best.Height, file), errLeftBehind)

@@ -183,6 +183,7 @@ type standing struct {
 	mu      sync.Mutex
 	now     wire.Waiting
 	without []proof.Key
+	rivals  []proof.Key // who offer a checkpoint of another history
 }
 
 func (s *standing) wait(why wire.Wait, missing []proof.Key) {
@@ -195,6 +196,15 @@ func (s *standing) unreached(ids []proof.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.now.Unreached = ids
+}
+
+func (s *standing) contradictedBy(stewards []proof.Contact) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rivals = nil
+	for _, steward := range stewards {
+		s.rivals = append(s.rivals, steward.ID)
+	}
 }
 
 func (s *standing) goWithout(id proof.Key) (isNew bool) {
@@ -210,6 +220,9 @@ func (s *standing) goWithout(id proof.Key) (isNew bool) {
 func (e *Engine) Waiting() *wire.Waiting {
 	e.standing.mu.Lock()
 	defer e.standing.mu.Unlock()
+	if len(e.standing.rivals) > 0 {
+		return &wire.Waiting{Wait: wire.WaitContradicted, Missing: e.standing.rivals}
+	}
 	return new(e.standing.now)
 }
 

@@ -1,0 +1,147 @@
+package steward_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
+	peerd "lanternpost.org/lanternpost/internal/peer"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// register enters a new collection, which takes an epoch, and returns its owner.
+func (n *network) register(via *daemon) proof.Key {
+	owner := proof.NewSecret()
+	token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
+	n.commit(via, owner, &record.Register{Admission: token.Admit(owner.Key())})
+	return owner.Key()
+}
+
+// backUpAll restarts the stewards for a backup, and returns what puts the backups in the place of their folders.
+func (n *network) backUpAll(stewards []*daemon) (restore func(...*daemon)) {
+	n.stopAll()
+	backups := make(map[*daemon]string)
+	for _, d := range stewards {
+		backups[d] = n.backUp(d)
+	}
+	n.start(stewards...)
+	return func(some ...*daemon) {
+		for _, d := range some {
+			d.stop()
+			d.config.Dir = backups[d]
+		}
+	}
+}
+
+// growToSeven adds three stewards to the four founders, and returns those.
+func (n *network) growToSeven() []*daemon {
+	next := append(slices.Clone(n.genesis.Stewards), n.newSteward().Steward, n.newSteward().Steward, n.newSteward().Steward)
+	n.launch(n.stewards[4:]...)
+	for _, d := range n.stewards[4:] {
+		insist[*wire.Waiting](n, n.client, d, new(wire.AskWaiting))
+	}
+	n.must(n.handOver(next, n.stewards[:3]...))
+	for _, d := range n.stewards[4:] {
+		n.status(d)
+	}
+	return n.stewards[4:]
+}
+
+func (n *network) awaitWait(d *daemon, want wire.Wait) {
+	n.Helper()
+	n.eventually("say what is wrong", func() error {
+		if waiting, err := call[*wire.Waiting](n.client, d, new(wire.AskWaiting)); err != nil || waiting.Wait != want {
+			return errors.Join(err, fmt.Errorf("it says %+v", waiting))
+		}
+		return nil
+	})
+}
+
+func TestBackupsFromBeforeAChangeOfCouncilLearnOfItFromTheOtherStewards(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	founders := slices.Clone(n.stewards)
+	n.start(founders...)
+	restore := n.backUpAll(founders)
+	owner := n.register(n.growToSeven()[0])
+
+	restore(founders...)
+	n.start(founders...)
+	n.eventually("show the collection", func() error {
+		_, err := call[*wire.Collections](n.client, founders[0], &wire.FetchCollection{Owner: owner})
+		if errors.Is(err, wire.ErrUnregistered) {
+			t.Fatal("a second history has begun")
+		}
+		return err
+	})
+}
+
+// Nobody who knows of the change runs while the backups do, so they go on. Then one peer returns.
+func TestASecondHistoryStopsWhenAPeerShowsTheLaterCouncil(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	founders := slices.Clone(n.stewards)
+	n.start(founders...)
+	restore := n.backUpAll(founders)
+	newcomers := n.growToSeven()
+	owner := n.register(newcomers[0])
+	n.stopAll()
+	restore(founders...)
+	n.start(founders...)
+	for _, d := range founders {
+		n.register(d)
+	}
+
+	current := *n.genesis
+	current.Successions = n.verifier.Successions()
+	p, err := peerd.Open(peerd.Config{Dir: t.TempDir(), Genesis: &current, Listen: []string{"/ip4/127.0.0.1/tcp/0"}, Invitation: n.token.String()})
+	n.must(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- p.Run(ctx) }()
+	defer func() { cancel(); <-ended }()
+	for _, d := range founders {
+		n.awaitWait(d, wire.WaitForked)
+		if _, err := call[*wire.Ledger](n.client, d, new(wire.AskLedger)); err == nil {
+			t.Fatal("a steward answers from a second history")
+		}
+	}
+
+	for _, d := range founders { // as they advise
+		d.stop()
+		d.config.Dir, d.config.Genesis = t.TempDir(), &current
+		n.must(home.SetIdentity(d.config.Dir, d.identity))
+	}
+	n.start(n.stewards...)
+	insist[*wire.Collections](n, n.client, founders[0], &wire.FetchCollection{Owner: owner})
+}
+
+func TestAStewardKeepsItsLedgerWhenACheckpointContradictsIt(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	n.checkpointOften()
+	n.start(n.stewards...)
+	restore, intact, others := n.backUpAll(n.stewards), n.stewards[0], n.stewards[1:]
+	insist[*wire.Collections](n, n.client, intact, &wire.FetchCollection{Owner: n.register(intact)})
+	n.stopAll()
+	restore(others...)
+	n.doWithout(intact)
+	n.start(others...)
+	for range 20 {
+		n.register(others[0])
+	}
+
+	n.launch(intact)
+	n.awaitWait(intact, wire.WaitContradicted)
+	if _, err := os.Stat(filepath.Join(intact.config.Dir, "consensus", "replaced")); err == nil {
+		t.Error("its ledger has been replaced")
+	}
+}
