@@ -78,6 +78,8 @@ type part struct {
 	gap         bool  // lost terms may have held more names
 	unconfirmed bool  // so may members that were not heard
 	refusal     error // why nothing could be read, if that is so
+
+	marks client.Caveat // of the revisions that were read; one that is forked or unanchored may lack names
 }
 
 // take adds the lines of a revision. Any writer of the collection can have put anything there.
@@ -132,7 +134,7 @@ func answered(err error) bool {
 
 // after returns p as a read that ended with err leaves it.
 func (p part) after(err error) part {
-	p.names = sortedSet(p.names)
+	p.names, p.marks = sortedSet(p.names), p.marks.And(client.CaveatOf(err))
 	p.gap = p.gap || errors.Is(err, client.ErrGap) || errors.Is(err, client.ErrDeleted) // its names went, and their folders stayed
 	if err != nil && !errors.Is(err, client.ErrAbsent) {
 		p.refusal, p.unconfirmed = err, true
@@ -143,6 +145,7 @@ func (p part) after(err error) part {
 // note takes the caveats of a block's newest revision.
 func (p *part) note(newest *client.Block) {
 	p.revision, p.gap, p.unconfirmed = newest.Revision, p.gap || newest.Gap, !confirmed(newest)
+	p.marks = newest.Caveat(client.GetOptions{})
 }
 
 func (a *Archive) volume(ctx context.Context, i int, strict bool) part {
@@ -251,6 +254,7 @@ func (a *Archive) supplementLines(ctx context.Context, name string, history []*c
 type catalogue struct {
 	names                []string // sorted
 	gap, unconfirmed     bool
+	marks                client.Caveat // as in a part
 	volumes, supplements []part
 }
 
@@ -270,6 +274,7 @@ func (a *Archive) readCatalogue(ctx context.Context, strict bool) (c catalogue, 
 	reads.Wait()
 	for _, p := range slices.Concat(c.volumes, c.supplements) {
 		c.names, c.gap, c.unconfirmed = append(c.names, p.names...), c.gap || p.gap, c.unconfirmed || p.unconfirmed || p.unread
+		c.marks = c.marks.And(p.marks)
 	}
 	c.names = sortedSet(c.names)
 	for _, v := range c.volumes {

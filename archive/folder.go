@@ -132,7 +132,11 @@ func (f *Folder) Lacks(what string) error {
 	return f.withGap(fmt.Errorf("%w: %s: revision %v does not have it, but there may be a newer one", client.ErrRefused, what, f.Block.Revision))
 }
 
+// withGap adds the gap and the marks of f's revision to an error that is drawn from it.
 func (f *Folder) withGap(err error) error {
+	if f.Block != nil {
+		err = f.Block.Qualify(err)
+	}
 	if !f.pinned && f.Block.Gap {
 		return fmt.Errorf("%w; %w", err, client.ErrGap)
 	}

@@ -25,6 +25,10 @@ type List struct {
 	Unanswered []string
 	// Newer has the names whose folders are left out because they have a newer format than this program knows.
 	Newer []string
+	// Doubted has the names that are left out for a revision which is forked or unanchored, such as a tombstone.
+	Doubted []string
+	// Forked and Unanchored hold if they do for such a revision, or for one of the list itself. Folders may then be missing.
+	Forked, Unanchored bool
 }
 
 // A Summary is what a list keeps of a folder, which is little however large its manifest is.
@@ -34,7 +38,7 @@ type Summary struct {
 	Date              proof.Time
 	Revision          proof.Revision
 
-	Fresh, Anchored, Undated, Forked, Gap bool // as in [client.Block]
+	Fresh, Anchored, Undated, Unsure, Forked, Gap bool // as in [client.Block]
 
 	caveat client.Caveat
 }
@@ -44,7 +48,7 @@ func (f *Folder) Summary() Summary {
 	s := Summary{Counts: f.Counts, Name: f.Name, Title: f.Title, Note: f.Note, Date: f.Date}
 	if b := f.Block; b != nil {
 		s.Revision, s.Fresh, s.Anchored, s.Undated, s.Forked, s.Gap = b.Revision, b.Fresh, b.Anchored, b.Undated, b.Forked, b.Gap
-		s.caveat = b.Caveat(client.GetOptions{})
+		s.Unsure, s.caveat = b.Unsure, b.Caveat(client.GetOptions{})
 	}
 	return s
 }
@@ -61,7 +65,7 @@ func (l *List) Fresh() bool {
 
 // Caveat returns what is not known about the list, or about any folder in it.
 func (l *List) Caveat() client.Caveat {
-	caveat := client.Caveat{Unconfirmed: l.Unconfirmed || len(l.Newer) > 0, Gap: l.Gap}
+	caveat := client.Caveat{Unconfirmed: l.Unconfirmed || len(l.Newer) > 0, Gap: l.Gap, Forked: l.Forked, Unanchored: l.Unanchored}
 	for _, s := range l.Folders {
 		caveat = caveat.And(s.caveat)
 	}
@@ -95,7 +99,7 @@ func (a *Archive) list(ctx context.Context, strict bool, found func(*Folder)) (*
 	if err != nil {
 		return nil, err
 	}
-	l, reads := &List{Gap: c.gap, Unconfirmed: c.unconfirmed}, newTransfers(ctx)
+	l, reads := &List{Gap: c.gap, Unconfirmed: c.unconfirmed, Forked: c.marks.Forked, Unanchored: c.marks.Unanchored}, newTransfers(ctx)
 	var mu sync.Mutex
 	for i := 0; i < len(c.names) && err == nil; i++ {
 		err = reads.start(0, func(ctx context.Context) error {
@@ -124,6 +128,7 @@ func (a *Archive) list(ctx context.Context, strict bool, found func(*Folder)) (*
 	slices.Sort(l.Unread)
 	slices.Sort(l.Unanswered)
 	slices.Sort(l.Newer)
+	slices.Sort(l.Doubted)
 	switch {
 	case len(l.Folders) == 0 && len(l.Unanswered) > 0:
 		return nil, fmt.Errorf("%w: no folder of the list could be read, such as %q", client.ErrRefused, l.Unanswered[0])
@@ -139,6 +144,9 @@ func (a *Archive) list(ctx context.Context, strict bool, found func(*Folder)) (*
 
 // leaveOut notes the doubt that remains about a name that has no folder to show, or else returns its error.
 func (l *List) leaveOut(name string, err error) error {
+	if c := client.CaveatOf(err); c.Forked || c.Unanchored {
+		l.Doubted, l.Forked, l.Unanchored = append(l.Doubted, name), l.Forked || c.Forked, l.Unanchored || c.Unanchored
+	}
 	switch {
 	case errors.Is(err, client.ErrGap):
 		l.Gap, l.Unread = true, append(l.Unread, name)

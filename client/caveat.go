@@ -1,8 +1,11 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"strings"
+
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
 )
 
 // A Caveat is the error of a read whose answer is proven, but is not known to be all that was asked for.
@@ -16,7 +19,7 @@ import (
 //
 // A client from [Client.AllowCaveats] never returns one.
 type Caveat struct {
-	Unconfirmed bool // too few members have confirmed that there is nothing newer, or that a list lacks nothing
+	Unconfirmed bool // too few members have confirmed that there is nothing newer, or that a list lacks nothing; or see [Block.Unsure]
 	Gap         bool // see [Block.Gap] and [Block.ListGap]
 	Forked      bool // another proposal is proven at the same revision
 	Unanchored  bool // see [Block.Unanchored]; a proof that is only too young for a stamp is no caveat
@@ -51,8 +54,16 @@ func (c Caveat) Err() error {
 // Caveat returns what is not known about b as the answer to a read with these options.
 // A read that asks for one revision, or for any, needs no confirmation that it is the newest.
 func (b *Block) Caveat(o GetOptions) Caveat {
-	wantsNewest := o.Revision.IsZero() && !o.AnyHolder
-	return Caveat{Unconfirmed: wantsNewest && !b.Fresh && !(b.Gap && b.Settled), Gap: b.Gap, Forked: b.Forked, Unanchored: b.Unanchored()}
+	mayBeOld := o.Revision.IsZero() && !b.Fresh && !(b.Gap && b.Settled)
+	return Caveat{Unconfirmed: (mayBeOld || b.Unsure) && !o.AnyHolder, Gap: b.Gap, Forked: b.Forked, Unanchored: b.Unanchored()}
+}
+
+// Qualify adds to an error that is drawn from b, such as that a folder lacks some path, that b is forked or unanchored, if it is.
+func (b *Block) Qualify(err error) error { return quorum.WithMarks(err, b.Forked, b.Unanchored()) }
+
+// CaveatOf returns the marks on a call that has failed. An "absent" that has any may be hiding a saved write.
+func CaveatOf(err error) Caveat {
+	return Caveat{Gap: errors.Is(err, ErrGap), Forked: errors.Is(err, ErrForked), Unanchored: errors.Is(err, ErrUnanchored)}
 }
 
 // LogCaveat returns what is not known about a list from [Client.Log].

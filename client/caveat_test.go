@@ -47,6 +47,10 @@ func TestAnUnconfirmedAnswerComesWithACaveat(t *testing.T) {
 			return answered && err == nil
 		})
 	}
+	n.Eventually("a read of a named revision has no caveat", func() bool {
+		_, err := c.Get(ctx, "atlas", client.GetOptions{Revision: saved.Revision})
+		return err == nil
+	})
 	for _, member := range n.Members("atlas")[:3] {
 		member.Kill()
 	}
@@ -60,7 +64,7 @@ func TestAnUnconfirmedAnswerComesWithACaveat(t *testing.T) {
 		t.Errorf("a client that allows caveats gets %+v, and the error %v", b, err)
 	}
 	_, err = c.Get(ctx, "atlas", client.GetOptions{Revision: saved.Revision})
-	if caveat, _ := errors.AsType[client.Caveat](err); err != nil && caveat != (client.Caveat{Gap: true}) { // the stewards may have given the three up
+	if caveat, _ := errors.AsType[client.Caveat](err); !caveat.Unconfirmed || caveat.Forked || caveat.Unanchored { // the three may have pruned it
 		t.Errorf("a read of a named revision gives %v", err)
 	}
 }
@@ -76,6 +80,7 @@ func TestEachDoubtAboutABlockIsACaveat(t *testing.T) {
 		{block: client.Block{Anchored: true}, want: client.Caveat{Unconfirmed: true}},
 		{block: client.Block{Anchored: true}, options: named},
 		{block: client.Block{Undated: true}, options: named},
+		{block: client.Block{Undated: true, Unsure: true}, options: named, want: client.Caveat{Unconfirmed: true}},
 		{block: client.Block{Settled: true, Gap: true, Anchored: true}, want: client.Caveat{Gap: true}},
 		{block: client.Block{Fresh: true, Forked: true, Anchored: true}, want: client.Caveat{Forked: true}},
 		{options: named, want: client.Caveat{Unanchored: true}},

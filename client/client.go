@@ -39,6 +39,9 @@ var (
 	ErrAbsent = quorum.ErrAbsent
 	// ErrGap comes with ErrAbsent, ErrRefused or ErrConflict, and means what [Block.Gap] does.
 	ErrGap = quorum.ErrGap
+	// ErrUnanchored and ErrForked come with an error that rests on a revision with
+	// that mark, as ErrAbsent rests on a tombstone or an order to prune. See [CaveatOf].
+	ErrUnanchored, ErrForked = quorum.ErrUnanchored, quorum.ErrForked
 	// ErrNoRevision reports that the revision asked for is not there. It is also ErrAbsent.
 	ErrNoRevision = quorum.ErrNoRevision
 	// ErrDeleted comes with ErrAbsent or ErrRefused if the read found a tombstone.
@@ -200,6 +203,10 @@ type Block struct {
 	// ListGap comes only from Log, on every item or on none. It means that lost terms may have held revisions that the list
 	// lacks, older ones too. Writing the block again does not end that, but pruning all that is from before the gap does.
 	ListGap bool
+
+	// Unsure means that too few members have answered to rule out that an Undated revision
+	// has missed its stamp or, in a read of a named revision, that it has been pruned.
+	Unsure bool
 
 	// Kept means that more members than can be lying say that they hold it. A proof
 	// alone does not show that: its write may have been cut short, or its bytes lost.

@@ -79,6 +79,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	block := newBlock(reading.Verified)
 	block.Data, block.Fresh, block.Forked, block.Kept = reading.Bytes, reading.Fresh, reading.Forked, reading.Kept
 	block.Gap, block.Settled = reading.Gap, reading.Settled && (o.Revision.IsZero() || reading.Fresh)
+	block.Unsure = reading.Unsure
 	if newest && (read.Have == nil || block.Proof != &read.Have.Proof) {
 		c.network.memory.keep(id, block)
 	}
@@ -149,7 +150,15 @@ func (c *Client) LogWith(ctx context.Context, name string, o LogOptions) (_ []*B
 	if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
 		return nil, err
 	}
-	log := newLog(proofs, gap, err == nil)
+	confirmed := err == nil
+	kept, err := c.floors.Get(pruneFloor(id)) // the only members within reach may have missed the order
+	if err != nil {
+		return nil, err
+	}
+	if proofs = slices.DeleteFunc(proofs, func(v proof.Verified) bool { return kept.After(v.Revision()) }); len(proofs) == 0 {
+		return nil, fmt.Errorf("%w: the members list only revisions that have been pruned", ErrRefused)
+	}
+	log := newLog(proofs, gap, confirmed)
 	if err := errors.Join(c.floors.Raise(id, log[0].Revision), c.noteOrders(id, log...)); err != nil {
 		return nil, err
 	}

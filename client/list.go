@@ -37,12 +37,15 @@ type Listing struct {
 	Entries []Entry // in the order of their names' bytes
 	Next    string  // the After of the next page, or empty if this is the last
 
+	// Deleted has the blocks that are left out for a tombstone which is forked or unanchored, in the same order.
+	Deleted []Entry
+
 	// Caveat is what is not known about the page. With Unconfirmed or Gap it may lack
-	// blocks, or show old revisions or deleted blocks. Forked and Unanchored hold if they do for any entry.
+	// blocks, or show old revisions or deleted blocks. Forked and Unanchored hold if they do for any of Entries or Deleted.
 	Caveat Caveat
 }
 
-// An Entry is a block that is not deleted, at its newest revision.
+// An Entry is a block at its newest revision.
 type Entry struct {
 	Name       string
 	Revision   proof.Revision
@@ -72,7 +75,7 @@ func (c *Client) List(ctx context.Context, o ListOptions) (_ *Listing, err error
 			return nil, err
 		}
 		listing.Entries, listing.Next = append(listing.Entries, s.entries...), s.through
-		listing.Caveat = listing.Caveat.And(s.caveat)
+		listing.Deleted, listing.Caveat = append(listing.Deleted, s.deleted...), listing.Caveat.And(s.caveat)
 		if len(listing.Entries) > limit {
 			listing.Entries, listing.Next = listing.Entries[:limit], listing.Entries[limit-1].Name
 			break
@@ -80,7 +83,8 @@ func (c *Client) List(ctx context.Context, o ListOptions) (_ *Listing, err error
 			break
 		}
 	}
-	for _, e := range listing.Entries {
+	listing.Deleted = upTo(listing.Next, listing.Deleted)
+	for _, e := range slices.Concat(listing.Entries, listing.Deleted) {
 		listing.Caveat = listing.Caveat.And(Caveat{Forked: e.Forked, Unanchored: e.Unanchored})
 	}
 	return listing, c.Heed(listing.Caveat)
@@ -97,7 +101,8 @@ type sweep struct {
 
 	mu      sync.Mutex
 	entries []Entry
-	through string // as in a [catalogue.Page]
+	deleted []Entry // as in a [Listing]
+	through string  // as in a [catalogue.Page]
 	caveat  Caveat
 	heard   bool
 }
@@ -110,9 +115,15 @@ func (s *sweep) run() error {
 	} else if !s.heard {
 		return fmt.Errorf("%w: no peer listed its blocks", ErrRefused)
 	}
-	s.entries = slices.DeleteFunc(s.entries, func(e Entry) bool { return s.through != "" && e.Name > s.through })
-	slices.SortFunc(s.entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	s.entries, s.deleted = upTo(s.through, s.entries), upTo(s.through, s.deleted)
 	return nil
+}
+
+// upTo sorts entries, and drops those after the last name of a page, unless that is empty.
+func upTo(last string, entries []Entry) []Entry {
+	entries = slices.DeleteFunc(entries, func(e Entry) bool { return last != "" && e.Name > last })
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries
 }
 
 // cover starts to list the blocks in a span of ids. It takes the span's first cohort itself, and hands on the rest.
@@ -205,8 +216,12 @@ func (s *sweep) take(span proof.Prefix, route *wire.Route, page catalogue.Page) 
 		s.through = min(cmp.Or(s.through, page.Through), page.Through)
 	}
 	for _, b := range page.Blocks {
-		if !b.Deleted && span.Contains(proof.NewBlockID(s.client.collection, b.Name)) {
-			s.entries = append(s.entries, Entry{b.Name, b.Revision, int(b.Size), b.Forked, b.Unanchored})
+		switch e := (Entry{b.Name, b.Revision, int(b.Size), b.Forked, b.Unanchored}); {
+		case !span.Contains(proof.NewBlockID(s.client.collection, b.Name)):
+		case !b.Deleted:
+			s.entries = append(s.entries, e)
+		case b.Forked || b.Unanchored:
+			s.deleted = append(s.deleted, e)
 		}
 	}
 }

@@ -70,6 +70,38 @@ func TestAClientDoesNotReadWhatItHasPrunedFromMembersThatMissedThat(t *testing.T
 	}
 }
 
+// forgetful gives the list of revisions that it holds in place of each member's, as members do that have missed a prune.
+type forgetful struct {
+	rpc.Caller
+	list []proof.Proof
+}
+
+func (f forgetful) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if rpc.Is[*wire.Log](request) {
+		go done(&wire.Proofs{Proofs: f.list}, nil)
+	} else {
+		f.Caller.Go(to, request, timeout, done)
+	}
+}
+
+func TestAClientDoesNotListWhatItHasPruned(t *testing.T) {
+	slow.Test(t)
+	n, kept := labtest.Start(t, localnet.DefaultPlan(4, 1)), floors.InMemory()
+	draft, final := n.Put("atlas", []byte("draft")), n.Put("atlas", []byte("final"))
+	n.Eventually("it is pruned", func() bool {
+		_, err := n.NewClient().Network().Client(n.Owner, kept).Prune(t.Context(), "atlas", final.Revision)
+		return err == nil
+	})
+	list := []proof.Proof{*n.Put("atlas", []byte("later")).Proof, *final.Proof, *draft.Proof}
+	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return forgetful{c, list} }})
+	n.Must(err)
+	defer network.Close()
+	log, err := network.Client(n.Owner, kept).AllowCaveats().Log(t.Context(), "atlas")
+	if n.Must(err); log[len(log)-1].Revision != final.Revision {
+		t.Errorf("the log goes back to %v, though it is pruned below %v", log[len(log)-1].Revision, final.Revision)
+	}
+}
+
 // unpublished loses every proof on its way to the members.
 type unpublished struct{ rpc.Caller }
 

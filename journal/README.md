@@ -98,3 +98,12 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 These were fixed after `df229703`:
 
 - [stewards-340](bugs/stewards-340.md): Backups from before a change of council began a second history, and could replace the true one
+- [marks](marks.md): the design behind reads-360 to reads-365
+- [reads-360](bugs/reads-360.md): An unanchored delete took a folder off every list, with no mark
+- [reads-361](bugs/reads-361.md): After peers restarted, an unanchored revision was read with exit code 0
+- [reads-362](bugs/reads-362.md): `ls --blocks` passed a revision that `get` called unanchored
+- [reads-363](bugs/reads-363.md): A gateway gave sound revisions the headers of unanchored ones
+- [repair-364](bugs/repair-364.md): Proofs stayed marked as unanchored after they had got their bridges
+- [reads-365](bugs/reads-365.md): A pruned revision was delivered with exit code 0
+- [reads-366](bugs/reads-366.md): `log` listed revisions that the same client had pruned
+- [writes-367](bugs/writes-367.md): A write that was saved too late for its stamp told its writer nothing

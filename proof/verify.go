@@ -47,6 +47,7 @@ type Verified struct {
 	ref     Ref
 	verdict Verdict
 	stamped bool
+	late    bool // its stamp shows that its term was closed
 }
 
 // Proof returns the proof, which must not be changed.
@@ -62,9 +63,13 @@ func (v Verified) Stamped() bool { return v.stamped }
 
 // Outranks reports whether v is served in preference to o: the newer revision,
 // and between two sides of a fork the better verdict, then a timely stamp, then the lower hash.
+// Of two copies of one proposal, that with a late stamp says more than that with none.
 func (v Verified) Outranks(o Verified) bool {
 	if v.ref.Revision != o.ref.Revision {
 		return v.ref.Revision.After(o.ref.Revision)
+	}
+	if v.ref == o.ref && v.late != o.late && max(v.verdict, o.verdict) == Undated {
+		return v.late
 	}
 	if v.verdict != o.verdict {
 		return v.verdict > o.verdict
@@ -141,7 +146,8 @@ func (v *Verifier) Verify(p *Proof, now Time) (Verified, error) {
 	charter := p.Charter.Hash()
 	c.require(charter == p.Proposal.Charter, "the proposal names another charter")
 	vouched := c.charter(&p.Charter, charter)
-	stamped := p.Stamp != nil && c.stamp(p, ref.Block)
+	dated := p.Stamp != nil && c.stamp(p, ref.Block)
+	stamped := dated && p.Stamp.InTime(&p.Charter.Charter)
 	if err := c.finish(); err != nil {
 		return Verified{}, err
 	}
@@ -153,7 +159,7 @@ func (v *Verifier) Verify(p *Proof, now Time) (Verified, error) {
 	case p.Charter.Closes && p.Stamp == nil:
 		verdict = Undated
 	}
-	return Verified{p, ref, verdict, vouched && stamped}, nil
+	return Verified{p, ref, verdict, vouched && stamped, dated && !stamped}, nil
 }
 
 // CheckProposal checks that p is well formed and signed by a writer whom the
@@ -281,7 +287,6 @@ func (c *check) charter(s *SignedCharter, hash Hash) bool {
 	return c.anchor(hash, &s.Anchor)
 }
 
-// stamp also reports false for a stamp that came too late.
 func (c *check) stamp(p *Proof, block BlockID) bool {
 	s := p.Stamp
 	vouched := c.anchor(BatchLeaf(s.Path.Root(p.StampLeaf())), &s.Anchor)
@@ -289,7 +294,7 @@ func (c *check) stamp(p *Proof, block BlockID) bool {
 		c.require(s.Horizon.Prefix.Contains(block), "the stamp's horizon is for other blocks")
 		c.require(s.Horizon.In(&s.Anchor.Epoch.Epoch), "the stamp's horizon is not from its epoch")
 	}
-	return vouched && s.InTime(&p.Charter.Charter)
+	return vouched
 }
 
 func (c *check) anchor(leaf Hash, a *Anchor) bool {

@@ -18,6 +18,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	labnode "lanternpost.org/lanternpost/internal/lab/node"
 )
 
 // patience bounds every wait. It is there to end a hang, not to test speed.
@@ -26,6 +27,7 @@ const patience = 3 * time.Minute
 // The tests run this binary as "lanternpost", so the race detector also watches
 // every peer and steward that they start.
 func TestMain(m *testing.M) {
+	labnode.Intercept()
 	os.Unsetenv("LANTERNPOST_HOME")
 	os.Setenv("GORACE", "atexit_sleep_ms=0") // or each command takes a second more
 	// The tests mostly wait on timers, so the number of cores is no guide.

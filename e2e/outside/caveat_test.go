@@ -36,6 +36,12 @@ func TestAnAnswerWithACaveatIsDeliveredButIsNoSuccess(t *testing.T) {
 			return nil
 		})
 	}
+	eventually(t, "a read of a named revision exits with 0", func() error {
+		if r := n.asStranger("get", "letter", "--revision", saved); r.code != done || r.caveat {
+			return errors.New(r.String())
+		}
+		return nil
+	})
 	must(t, os.Remove(filepath.Join(restored, "deed")))
 	n.signal(syscall.SIGSTOP, n.withRole("steward")...) // so that no gap is opened
 	defer n.signal(syscall.SIGCONT, n.withRole("steward")...)
@@ -49,7 +55,7 @@ func TestAnAnswerWithACaveatIsDeliveredButIsNoSuccess(t *testing.T) {
 		}
 	}
 	owner.equal(string(owner.read(filepath.Join(restored, "deed"))), "land")
-	if r := lanternpost(n.Home, nil, "get", "letter", "--revision", saved); r.code != done || r.caveat {
+	if r := lanternpost(n.Home, nil, "get", "letter", "--revision", saved); !r.caveat || r.stdout != "fair copy" { // the three may have pruned it
 		t.Errorf("a read of a named revision gives %v", r)
 	}
 }

@@ -90,7 +90,7 @@ func (s *shell) do(c *call, data []byte) {
 		Size       int
 		Fresh, Gap bool
 
-		Anchored, Undated, Forked bool
+		Anchored, Undated, Unconfirmed, Forked bool
 	}
 	err := json.Unmarshal([]byte(r.stdout), &answer)
 	if c.Gap = answer.Gap; c.Code != done {
@@ -102,7 +102,7 @@ func (s *shell) do(c *call, data []byte) {
 		c.Content = digest(data)
 	}
 	c.Dubious, c.Caveat = c.Op == get && (answer.Forked || !answer.Anchored && !answer.Undated), r.caveat
-	c.Doubtful = !beforeCaveats && c.Op == get && (!answer.Fresh && c.Want == none || answer.Gap || c.Dubious)
+	c.Doubtful = !beforeCaveats && c.Op == get && (!answer.Fresh && c.Want == none || answer.Unconfirmed || answer.Gap || c.Dubious)
 	if err != nil || answer.Size != len(data) {
 		c.Code, c.Said = otherError, r.String()
 	}

@@ -64,7 +64,7 @@ type Named struct {
 	Size       uint32
 	Deleted    bool
 	Forked     bool
-	Unanchored bool
+	Unanchored bool // the peer's own copy seems so; another may have the stamp or the bridge that it lacks
 }
 
 func (n *Named) Code(c *codec.Coder) {

@@ -62,6 +62,7 @@ type Head struct {
 	Copy     *Copy // if asked for
 
 	// Horizon is the oldest term whose proofs of the block may still be stamped, as far as the peer has heard.
+	// Zero, from a peer whose term is not open, means that it does not know.
 	Horizon proof.Term
 
 	// Caches are where to get some of the pieces, if the block is hot. The peer then leaves its bytes out of Copy.

@@ -10,7 +10,7 @@ Status: fixed, and amended by [reads-62](reads-62.md). It is what [reads-60](rea
 
 **Fix.** A client notes how far it has pruned a block, as the floor of an id that no block has, and calls any revision below that absent. The file of floors keeps its format.
 
-A reader that has never seen the order still gets the copy in this case, and no fix of that is possible. It hears just the same as if the five had died and nothing had been pruned, and then it must be served.
+A reader that has never seen the order still gets the copy in this case, and no fix of that is possible. It hears just the same as if the five had died and nothing had been pruned, and then it must be served. Since [reads-365](reads-365.md) it is served with a caveat.
 
 **Cost.** One more floor, and one more sync, for each block that a home prunes.
 

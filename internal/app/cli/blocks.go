@@ -18,10 +18,13 @@ type revisionResult struct {
 	Size     int            `json:"size"`
 	Deleted  bool           `json:"deleted,omitempty"`
 	Gap      bool           `json:"gap,omitempty"`
+
+	Undated    bool `json:"undated,omitempty"`
+	Unanchored bool `json:"unanchored,omitempty"`
 }
 
 func resultOf(b *client.Block) revisionResult {
-	return revisionResult{b.Revision, b.Size, b.Deleted, b.Gap}
+	return revisionResult{b.Revision, b.Size, b.Deleted, b.Gap, b.Undated, b.Unanchored()}
 }
 
 func (r revisionResult) String() string {
@@ -91,6 +94,7 @@ func (cmd *putCommand) Run(g *globals) error {
 			return adviseReplace(err)
 		}
 		warnOfReplacement(cmd.Name, old, false)
+		warnIfLate(b)
 		if err := cmd.export(b); err != nil {
 			return err
 		}
@@ -145,10 +149,10 @@ func (cmd *getCommand) deliver(g *globals, b *client.Block) error {
 		revisionResult
 		Fresh    bool `json:"fresh"`
 		Anchored bool `json:"anchored"`
-		Undated  bool `json:"undated,omitempty"`
+		Unsure   bool `json:"unconfirmed,omitempty"`
 		Forked   bool `json:"forked"`
 		Gap      bool `json:"gap"`
-	}{resultOf(b), b.Fresh, b.Anchored, b.Undated, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
+	}{resultOf(b), b.Fresh, b.Anchored, b.Unsure, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
 }
 
 // save writes the bytes and the proof together, so that a failure leaves an older pair as it was.
@@ -177,13 +181,28 @@ func doubtsOf(b *client.Block, asked revision) (doubts []string) {
 	} else if !b.Fresh && asked.IsZero() {
 		doubts = append(doubts, fmt.Sprintf("revision %v is unconfirmed: it is proven, but there may be a newer one", b.Revision))
 	}
-	if b.Unanchored() {
-		doubts = append(doubts, fmt.Sprintf("revision %v is unanchored: its proof is valid, but nothing shows when it was made", b.Revision))
+	if b.Unsure && !asked.IsZero() {
+		doubts = append(doubts, fmt.Sprintf("revision %v is unconfirmed: it is proven, but too few members could say whether it has been pruned, or has missed its stamp", b.Revision))
 	}
-	if b.Forked {
-		doubts = append(doubts, fmt.Sprintf("revision %v is forked: its cohort also signed other bytes; see \"lanternpost findings\"", b.Revision))
+	return append(doubts, marksOf(b.Revision, b.Forked, b.Unanchored())...)
+}
+
+// marksOf puts a revision's marks into words.
+func marksOf(r proof.Revision, forked, unanchored bool) (doubts []string) {
+	if unanchored {
+		doubts = append(doubts, fmt.Sprintf("revision %v is unanchored: its proof is valid, but nothing shows when it was made", r))
+	}
+	if forked {
+		doubts = append(doubts, fmt.Sprintf("revision %v is forked: its cohort also signed other bytes; see \"lanternpost findings\"", r))
 	}
 	return doubts
+}
+
+// warnIfLate tells a writer whose revision is not sure to get its stamp.
+func warnIfLate(saved *client.Block) {
+	if !saved.Anchored {
+		warn("revision %v is saved, but perhaps too late for its stamp, so that readers find it unanchored; run the command again to save one that is in time", saved.Revision)
+	}
 }
 
 func warnOfGap(after proof.Revision) { warn("%s", gapAfter(after)) }
@@ -215,7 +234,7 @@ func warnOfHistory(history []*client.Block) {
 		warn("this list is unconfirmed: each revision in it is proven, but others may be missing, newer or older")
 	}
 	for _, b := range history {
-		for _, doubt := range doubtsOf(&client.Block{Revision: b.Revision, Fresh: true, Anchored: b.Anchored, Undated: b.Undated, Forked: b.Forked}, revision{}) {
+		for _, doubt := range marksOf(b.Revision, b.Forked, b.Unanchored()) {
 			warn("%s", doubt)
 		}
 	}
@@ -236,12 +255,11 @@ func (g *globals) printHistory(history []*client.Block, confirmed bool) error {
 	type result struct {
 		revisionResult
 		Unconfirmed bool `json:"unconfirmed,omitempty"`
-		Unanchored  bool `json:"unanchored,omitempty"`
 		Forked      bool `json:"forked,omitempty"`
 	}
 	results, lines := make([]result, len(history)), make([]string, len(history))
 	for i, b := range history {
-		results[i] = result{resultOf(b), !confirmed, b.Unanchored(), b.Forked}
+		results[i] = result{resultOf(b), !confirmed, b.Forked}
 		results[i].Gap = b.Gap || b.ListGap && i == len(history)-1
 		lines[i] = results[i].String()
 	}
@@ -261,6 +279,7 @@ func (cmd *deleteCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
+		warnIfLate(b)
 		if err := cmd.export(b); err != nil {
 			return err
 		}
@@ -310,6 +329,7 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 			return err
 		}
 		defer g.warnOfChunks(ctx, c, cmd.Name)
+		warnIfLate(b)
 		pruned := len(history) - kept
 		b.Gap = b.Gap || gap
 		return g.print(struct {

@@ -19,3 +19,15 @@ func (f caveatFlag) delivered(err error, caveat client.Caveat) error {
 	}
 	return fmt.Errorf("delivered: %w; try again later, or accept it with --allow-unconfirmed", caveat)
 }
+
+// printMarks gives the marks on a failure as JSON, if it has any, or a script could not tell a loss or a forgery from a plain "absent".
+func (g *globals) printMarks(err error) {
+	if c := client.CaveatOf(err); g.JSON && c.Err() != nil {
+		_ = g.print(struct {
+			Absent     bool `json:"absent"`
+			Gap        bool `json:"gap,omitempty"`
+			Forked     bool `json:"forked,omitempty"`
+			Unanchored bool `json:"unanchored,omitempty"`
+		}{exitCode(err) == exitAbsent, c.Gap, c.Forked, c.Unanchored}, "")
+	}
+}

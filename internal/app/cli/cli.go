@@ -124,9 +124,7 @@ func Main() int {
 	}
 	if err != nil {
 		warn("%v", err)
-		if g.JSON && errors.Is(err, client.ErrGap) { // or a script could not tell a loss from a plain "absent"
-			_ = g.print(map[string]bool{"gap": true, "absent": exitCode(err) == exitAbsent}, "")
-		}
+		g.printMarks(err)
 		return exitCode(err)
 	}
 	return 0

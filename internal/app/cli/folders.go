@@ -39,6 +39,7 @@ type caveats struct {
 	Fresh    bool `json:"fresh"`
 	Anchored bool `json:"anchored"`
 	Undated  bool `json:"undated,omitempty"`
+	Unsure   bool `json:"unconfirmed,omitempty"`
 	Forked   bool `json:"forked"`
 	Gap      bool `json:"gap,omitempty"`
 }
@@ -53,7 +54,7 @@ func describeSummary(s archive.Summary) folderResult {
 	if s.Revision.IsZero() { // it was a dry run
 		return r
 	}
-	r.caveats = &caveats{s.Fresh, s.Anchored, s.Undated, s.Forked, s.Gap}
+	r.caveats = &caveats{s.Fresh, s.Anchored, s.Undated, s.Unsure, s.Forked, s.Gap}
 	if s.Date != 0 {
 		r.Time = jsonTime(s.Date.Std())
 	}
@@ -223,6 +224,7 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			return g.print(result, "would save %d files, %v, of which %v would have to be uploaded", folder.Files, size(folder.Bytes), size(moved))
 		}
 		warnOfReplacement(cmd.Name, folder.Replaced, true)
+		warnIfLate(folder.Block)
 		if err := cmd.seeToList(ctx, a, folder); err != nil {
 			return err
 		}

@@ -55,11 +55,10 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 
 // doubts returns a folder's caveats, or nil if there is nothing to beware of.
 func (cmd *lsCommand) doubts(folder *archive.Folder) *caveats {
-	c := describeFolder(folder).caveats
-	if (c.Fresh || !cmd.Revision.IsZero()) && (c.Anchored || c.Undated) && !c.Forked && !c.Gap {
+	if folder.Block.Caveat(client.GetOptions{Revision: cmd.Revision.Revision}).Err() == nil {
 		return nil
 	}
-	return c
+	return describeFolder(folder).caveats
 }
 
 func warnOfList(list *archive.List) {
@@ -76,6 +75,12 @@ func warnOfList(list *archive.List) {
 	}
 	for _, name := range list.Newer {
 		warn("%q is left out: it has a newer format than this program knows, so upgrade", name)
+	}
+	if marks := (client.Caveat{Forked: list.Forked, Unanchored: list.Unanchored}); marks.Err() != nil {
+		warn("folders may be missing from this list: %v; see \"lanternpost findings\"", marks)
+	}
+	for _, name := range list.Doubted {
+		warn("%q is left out: it was deleted or replaced by a revision that is in doubt, as its log shows", name)
 	}
 	for _, f := range list.Folders {
 		b := client.Block{Revision: f.Revision, Fresh: f.Fresh, Anchored: f.Anchored, Undated: f.Undated, Forked: f.Forked, Gap: f.Gap}
@@ -96,12 +101,13 @@ func errSeemsEmpty(what string, gap bool) error {
 
 func (g *globals) printFolders(list *archive.List) error {
 	whole := !list.Gap && !list.Unconfirmed && len(list.Newer) == 0
-	if g.JSON && len(list.Folders) == 0 && !whole {
+	if g.JSON && len(list.Folders) == 0 && list.Caveat().Err() != nil {
 		return errSeemsEmpty("the list of folders", list.Gap)
 	}
 	results := make([]folderResult, len(list.Folders))
 	for i, f := range list.Folders {
 		f.Fresh, f.Gap = f.Fresh && whole, f.Gap || list.Gap
+		f.Anchored, f.Undated, f.Forked = f.Anchored && !list.Unanchored, f.Undated && !list.Unanchored, f.Forked || list.Forked
 		results[i] = describeSummary(f)
 	}
 	if g.JSON {

@@ -30,6 +30,7 @@ func (cmd *lsCommand) listBlocks(ctx context.Context, g *globals, c *client.Clie
 	out := bufio.NewWriter(os.Stdout)
 	defer out.Flush()
 	var caveat client.Caveat
+	var mayLack bool      // some block is left out for a tombstone that is in doubt
 	var last *listedBlock // held back, so that it can carry the caveat of a later page that shows nothing
 	separator := "["
 	printLast := func() {
@@ -39,12 +40,18 @@ func (cmd *lsCommand) listBlocks(ctx context.Context, g *globals, c *client.Clie
 			fmt.Fprintf(out, "%s\t%v\t%v\n", harmless(last.Name), last.Revision, size(last.Size))
 			return
 		}
-		last.Unconfirmed, last.Gap = caveat.Unconfirmed, caveat.Gap
+		last.Unconfirmed, last.Gap = caveat.Unconfirmed || mayLack, caveat.Gap
 		out.WriteString(separator)
 		separator = ","
 		_ = json.NewEncoder(out).Encode(last) // the next flush reports a failure to write
 	}
 	hidden := func(name string) bool { return archive.IsReserved(name) && !archive.IsReserved(cmd.Prefix) }
+	heed := func(e client.Entry, fate string) {
+		caveat = caveat.And(client.Caveat{Forked: e.Forked, Unanchored: e.Unanchored})
+		for _, doubt := range marksOf(e.Revision, e.Forked, e.Unanchored) {
+			warn("%q%s: %s", e.Name, fate, doubt)
+		}
+	}
 	for o, more := (client.ListOptions{Prefix: cmd.Prefix, Limit: blocksPerPage}), true; more; {
 		pageCtx, cancel := client.WithTimeout(ctx, g.timeout())
 		page, err := c.List(pageCtx, o)
@@ -52,14 +59,17 @@ func (cmd *lsCommand) listBlocks(ctx context.Context, g *globals, c *client.Clie
 			return err
 		}
 		caveat = caveat.And(client.Caveat{Unconfirmed: page.Caveat.Unconfirmed, Gap: page.Caveat.Gap})
+		for _, e := range page.Deleted {
+			if !hidden(e.Name) {
+				heed(e, " is left out as deleted")
+				mayLack = true
+			}
+		}
 		for _, e := range page.Entries {
 			if !hidden(e.Name) {
 				printLast()
 				last = &listedBlock{Name: e.Name, Revision: e.Revision, Size: e.Size, Forked: e.Forked, Unanchored: e.Unanchored}
-				caveat = caveat.And(client.Caveat{Forked: e.Forked, Unanchored: e.Unanchored})
-				for _, doubt := range doubtsOf(&client.Block{Revision: e.Revision, Fresh: true, Anchored: !e.Unanchored, Forked: e.Forked}, revision{}) {
-					warn("%q: %s", e.Name, doubt)
-				}
+				heed(e, "")
 			}
 		}
 		if o.After, more = page.Next, page.Next != ""; hidden(o.After) {

@@ -188,7 +188,10 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			h.Del("Last-Modified")
 			h.Del("Content-Range")
 			h["Cache-Control"] = cacheNever
-			markGap(w, errors.Is(err, client.ErrGap))
+			caveat := client.CaveatOf(err)
+			if markGap(w, caveat.Gap); caveat.Forked || caveat.Unanchored {
+				mark(w, caveat, false)
+			}
 			if cause := causeOf(err); cause != "" {
 				w.Header().Set("Lanternpost-Cause", cause)
 			}
@@ -316,7 +319,7 @@ func (t terms) options() client.GetOptions {
 // allowCaching lets caches keep an answer for good if the request named its revision, and nothing casts doubt on that.
 // A strict answer also says that the revision is the newest, which does not last.
 func (t terms) allowCaching(w http.ResponseWriter, b *client.Block) {
-	if !t.revision.IsZero() && !t.strict && b.Anchored && !b.Forked && !b.Gap {
+	if !t.revision.IsZero() && !t.strict && b.Anchored && b.Caveat(t.options()).Err() == nil {
 		w.Header()["Cache-Control"] = cacheForGood
 	}
 }
@@ -325,8 +328,16 @@ func (t terms) allowCaching(w http.ResponseWriter, b *client.Block) {
 func describe(w http.ResponseWriter, b *client.Block) {
 	h := w.Header()
 	h["Lanternpost-Revision"] = []string{b.Revision.String()}
-	h["Lanternpost-Fresh"], h["Lanternpost-Anchored"], h["Lanternpost-Forked"] = truth[b.Fresh], truth[b.Anchored], truth[b.Forked]
-	markGap(w, b.Gap)
+	h["Lanternpost-Fresh"], h["Lanternpost-Unsure"] = truth[b.Fresh], truth[b.Unsure]
+	mark(w, b.Caveat(client.GetOptions{}), b.Undated)
+}
+
+// mark sets the headers for the marks on an answer. One that is not anchored is undated only if nothing in it is unanchored.
+func mark(w http.ResponseWriter, c client.Caveat, undated bool) {
+	h := w.Header()
+	h["Lanternpost-Anchored"], h["Lanternpost-Undated"] = truth[!c.Unanchored && !undated], truth[!c.Unanchored && undated]
+	h["Lanternpost-Forked"] = truth[c.Forked]
+	markGap(w, c.Gap)
 }
 
 // markGap says, if it is so, that lost terms may have held something newer than the answer.

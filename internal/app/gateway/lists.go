@@ -36,11 +36,8 @@ func (g *gateway) list(w http.ResponseWriter, r *http.Request, a *archive.Archiv
 	if err != nil {
 		return nil, err
 	}
-	h := w.Header()
-	h["Lanternpost-Fresh"] = truth[list.Fresh()]
-	h["Lanternpost-Anchored"] = truth[!slices.ContainsFunc(list.Folders, func(f archive.Summary) bool { return !f.Anchored })]
-	h["Lanternpost-Forked"] = truth[slices.ContainsFunc(list.Folders, func(f archive.Summary) bool { return f.Forked })]
-	markGap(w, list.AnyGap())
+	w.Header()["Lanternpost-Fresh"] = truth[list.Fresh()]
+	mark(w, list.Caveat(), slices.ContainsFunc(list.Folders, func(f archive.Summary) bool { return f.Undated }))
 	return list, nil
 }
 

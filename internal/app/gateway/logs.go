@@ -48,9 +48,10 @@ type logKey struct {
 
 // A logReply is a block's list of revisions as it is sent, with its caveats.
 type logReply struct {
-	newest                       proof.Revision
-	fresh, gap, anchored, forked bool
-	body                         []byte
+	newest         proof.Revision
+	fresh, undated bool
+	caveat         client.Caveat
+	body           []byte
 	// sum is the same for bodies that can stand in for each other. Their bytes seldom are, since each member has its own stamps.
 	sum [sha256.Size]byte
 }
@@ -68,7 +69,7 @@ func (g *gateway) serveLog(w http.ResponseWriter, r *http.Request, c *client.Cli
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
 	reply, err := g.logs.read(ctx, logKey{c.Collection(), name}, func(o client.LogOptions) ([]*client.Block, error) { return c.LogWith(ctx, name, o) })
-	gap := errors.Is(err, client.ErrGap) || err == nil && reply.gap
+	gap := errors.Is(err, client.ErrGap) || err == nil && reply.caveat.Gap
 	markGap(w, gap)
 	switch absent := errors.Is(err, client.ErrAbsent); {
 	case err != nil && !absent:
@@ -116,7 +117,7 @@ func newLogReply(history []*client.Block) (*logReply, error) {
 		Revision proof.Revision `json:"revision"`
 		Proof    []byte         `json:"proof"`
 	}
-	reply := &logReply{newest: history[0].Revision, fresh: history[0].Fresh, gap: history[0].ListGap, anchored: true}
+	reply := &logReply{newest: history[0].Revision, fresh: history[0].Fresh, caveat: client.LogCaveat(history)}
 	parts, sum := [][]byte{[]byte("[")}, sha256.New()
 	for i, b := range history {
 		file, err := b.Proof.MarshalBinary()
@@ -130,7 +131,7 @@ func newLogReply(history []*client.Block) (*logReply, error) {
 		parts = append(parts, text)
 		proposal := b.Proof.Proposal.Hash()
 		fmt.Fprintln(sum, proposal[:], b.Anchored, b.Proof.Stamp != nil)
-		reply.anchored, reply.forked = reply.anchored && b.Anchored, reply.forked || b.Forked
+		reply.undated = reply.undated || b.Undated
 	}
 	reply.body = bytes.Join(append(parts, []byte("]\n")), nil)
 	reply.sum = [sha256.Size]byte(sum.Sum(nil))
@@ -149,7 +150,8 @@ func (l *logs) send(w http.ResponseWriter, reply *logReply) error {
 		size = long.size
 	}
 	h := w.Header()
-	h["Lanternpost-Fresh"], h["Lanternpost-Anchored"], h["Lanternpost-Forked"] = truth[reply.fresh], truth[reply.anchored], truth[reply.forked]
+	h["Lanternpost-Fresh"] = truth[reply.fresh]
+	mark(w, reply.caveat, reply.undated)
 	h.Set("Content-Type", "application/json")
 	h.Set("Content-Length", strconv.Itoa(size))
 	if long == nil {

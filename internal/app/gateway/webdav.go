@@ -65,6 +65,8 @@ func (g *gateway) propfind(w http.ResponseWriter, r *http.Request, a *archive.Ar
 	switch {
 	case notFound(err) && errors.Is(err, client.ErrGap): // a mirror may have the last copy
 		return fmt.Errorf("%w: %q was not found, but it may have been saved: %w", client.ErrRefused, strings.Join(segments, "/"), client.ErrGap)
+	case notFound(err) && client.CaveatOf(err).Err() != nil:
+		return fmt.Errorf("%w: a mirror must not drop its copy: %w", client.ErrRefused, err)
 	case err != nil:
 		return err
 	case p.folder.Block.Forked:
@@ -84,6 +86,9 @@ func (g *gateway) propfindFolders(w http.ResponseWriter, r *http.Request, a *arc
 	list, err := g.list(w, r, a, true)
 	if err != nil {
 		return err
+	}
+	if len(list.Doubted) > 0 {
+		return fmt.Errorf("%w: the list would lack %q, which was deleted or replaced by a revision that is unanchored or forked", client.ErrRefused, list.Doubted[0])
 	}
 	// A mistyped id looks the same as a collection without folders, and an empty listing would empty the mirror.
 	if len(list.Folders) == 0 {

@@ -157,3 +157,26 @@ func TestPagesHoldExactlyWhatWasSavedWhateverTwoLiarsSay(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReadCallsAListedRevisionUnanchored(t *testing.T) {
+	sound, marked := block("a", 1), block("a", 1)
+	marked.Unanchored = true
+	for _, tc := range []struct {
+		marks  int // members whose copies seem unanchored
+		proven []wire.Named
+		want   wire.Named
+		reads  int
+	}{
+		{marks: 2, want: sound},
+		{marks: 5, proven: []wire.Named{sound}, want: sound, reads: 1},
+		{marks: 7, proven: []wire.Named{sound}, want: sound, reads: 1},
+		{marks: 3, proven: []wire.Named{marked}, want: marked, reads: 1},
+		{marks: 5, want: sound, reads: 1}, // the read fails
+	} {
+		members := append(slices.Repeat([]member{holding(0, marked)}, tc.marks), slices.Repeat([]member{holding(0, sound)}, 7-tc.marks)...)
+		page, reads, _ := ask(members, tc.proven, "", 4)
+		if !slices.Equal(page.Blocks, []wire.Named{tc.want}) || reads != tc.reads || page.Heard != 7 || page.Confirmed != (reads == len(tc.proven)) {
+			t.Errorf("with %d marks and the proofs %v: %+v after %d reads", tc.marks, tc.proven, page, reads)
+		}
+	}
+}

@@ -3,6 +3,7 @@
 // There is no list beside the blocks themselves: each member answers from the proofs that it holds. A saved write is with t
 // members, so any t members of the open term include an honest one that has it, as for a read. A claim that more than f members
 // make alike is taken without its proof, since one of them is honest and has checked that. Any other is settled by reading the block.
+// Only a read calls a revision unanchored.
 //
 // See journal/catalogue.md.
 package catalogue
@@ -71,13 +72,17 @@ func (t *tally) page(read Reader) (page Page, ok bool) {
 			vouching++
 		}
 		for _, b := range list.Blocks {
-			claims[b.Name] = append(claims[b.Name], claim{seat, b})
+			c := claim{seat, b, b.Unanchored}
+			c.Unanchored = false
+			claims[b.Name] = append(claims[b.Name], c)
 		}
 		if n := len(list.Blocks); n == t.request.Limit {
 			last := list.Blocks[n-1].Name
 			page.Through = min(cmp.Or(page.Through, last), last)
 		}
 	}
+	confirmed := vouching >= t.genesis.Threshold
+	page.Confirmed = confirmed
 	for _, name := range slices.Sorted(maps.Keys(claims)) {
 		if page.Through != "" && name > page.Through {
 			break
@@ -86,9 +91,15 @@ func (t *tally) page(read Reader) (page Page, ok bool) {
 		if !ok {
 			return Page{}, false
 		}
+		if t.doubtsAnchor(newest, claims[name], confirmed) {
+			if proven := t.prove(name, read); newest.Revision.After(proven.Revision) {
+				page.Confirmed = false
+			} else {
+				newest = proven
+			}
+		}
 		page.Blocks = append(page.Blocks, newest)
 	}
-	page.Confirmed = vouching >= t.genesis.Threshold
 	return page, true
 }
 
@@ -96,6 +107,31 @@ func (t *tally) page(read Reader) (page Page, ok bool) {
 type claim struct {
 	seat int
 	wire.Named
+	marked bool // as unanchored, which is kept apart since honest members differ in it
+}
+
+// doubtsAnchor reports whether it takes a read to tell if a revision is anchored. It does not if an honest member
+// says that it is, and only liars need say otherwise. In a confirmed page that member must hold a lease, as for a read.
+func (t *tally) doubtsAnchor(b wire.Named, claims []claim, confirmed bool) bool {
+	sound, marked := 0, 0
+	for _, c := range claims {
+		switch {
+		case c.Named != b:
+		case c.marked:
+			marked++
+		case t.vouches(c.seat) || !confirmed:
+			sound++
+		}
+	}
+	return sound <= t.genesis.Faults() || marked > t.genesis.Faults()
+}
+
+// prove reads a block, once for each page.
+func (t *tally) prove(name string, read Reader) wire.Named {
+	if _, done := t.read[name]; !done {
+		t.read[name] = read(name)
+	}
+	return t.read[name]
 }
 
 // settle returns a true revision of a block that accounts for every claim, or sets aside the lists of those that it finds none for.
@@ -109,12 +145,7 @@ func (t *tally) settle(name string, claims []claim, read Reader) (newest wire.Na
 	if !slices.ContainsFunc(claims, unexplained) {
 		return newest, true
 	}
-	proven, done := t.read[name]
-	if !done {
-		proven = read(name)
-		t.read[name] = proven
-	}
-	if !newest.Revision.After(proven.Revision) {
+	if proven := t.prove(name, read); !newest.Revision.After(proven.Revision) {
 		newest = proven
 	}
 	ok = true
@@ -140,6 +171,5 @@ func accountsFor(known, claimed wire.Named) bool {
 	if known.Revision != claimed.Revision {
 		return known.Revision.After(claimed.Revision)
 	}
-	claimed.Unanchored = claimed.Unanchored || known.Unanchored
 	return known.Forked || known == claimed
 }

@@ -33,10 +33,15 @@ func (m *Member) listNames(l *wire.ListNames) (wire.Message, error) {
 	for _, n := range names {
 		e := n.Newest
 		page.Blocks = append(page.Blocks, wire.Named{
-			Name: n.Name, Revision: e.Revision, Hash: e.Hash, Size: e.Size, Deleted: n.Deleted, Forked: n.Forked, Unanchored: e.Unanchored,
+			Name: n.Name, Revision: e.Revision, Hash: e.Hash, Size: e.Size, Deleted: n.Deleted, Forked: n.Forked, Unanchored: m.seemsUnanchored(e),
 		})
 	}
 	return page, err
+}
+
+// seemsUnanchored reports whether this member's copy lacks a timely stamp, and can no longer get one. Another member may have it.
+func (m *Member) seemsUnanchored(e store.Entry) bool {
+	return e.Unanchored || !e.Stamped && m.Horizons != nil && e.Revision.Term < m.Horizons().Of(e.Block)
 }
 
 // standingIn is [Member.Standing] for all of a cohort's blocks at once. One that has since split or merged is no seat.

@@ -608,3 +608,16 @@ func TestAHeartbeatGathersMoreSeatsThanFitInAMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestAHorizonIsZeroOnlyUntilTheStewardsHaveBeenHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		allOpen, lease := &wire.Lease{Seats: []wire.SeatLease{{Term: s.route.Charter.Term}}}, s.genesis.Timing.Lease.Std()
+		if s.say(lease, allOpen); s.Horizons().Of(proof.BlockID{}) != 0 {
+			t.Error("one steward's word counts as news")
+		}
+		if s.say(lease, allOpen, allOpen); s.Horizons().Of(proof.BlockID{}) != 1 {
+			t.Error("a member that has heard that no term is closed says that it does not know")
+		}
+	})
+}

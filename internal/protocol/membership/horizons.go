@@ -12,6 +12,9 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+// firstTerm is the horizon of a seat in which no term is closed. Zero is left to mean that the peer has not heard, as after a start.
+const firstTerm = 1
+
 // Horizons returns what heartbeats have told the peer of the horizons in its seats. It may be behind the ledger, but is never ahead.
 func (a *Agent) Horizons() horizon.Table {
 	if known := a.horizons.Load(); known != nil {
@@ -31,7 +34,7 @@ func (a *Agent) heedHorizons(b *beat) {
 			}
 			low, high := s.Prefix.Halves()
 			for i, half := range [...]proof.Prefix{low, high} {
-				if from := s.Horizons[i]; from > known.Highest(half) && b.reachedHorizon(s.Prefix, i, from) > b.council.Faults() {
+				if from := max(s.Horizons[i], firstTerm); from > known.Highest(half) && b.reachedHorizon(s.Prefix, i, from) > b.council.Faults() {
 					known = known.Raise(half, from)
 				}
 			}
@@ -44,7 +47,7 @@ func (a *Agent) heedHorizons(b *beat) {
 func (b *beat) reachedHorizon(seat proof.Prefix, half int, from proof.Term) (stewards int) {
 	for _, lease := range b.leases {
 		i, listed := slices.BinarySearchFunc(lease.Seats, seat, func(s wire.SeatLease, p proof.Prefix) int { return s.Prefix.Compare(p) })
-		stewards += count(listed && lease.Seats[i].Horizons[half] >= from)
+		stewards += count(listed && max(lease.Seats[i].Horizons[half], firstTerm) >= from)
 	}
 	return stewards
 }

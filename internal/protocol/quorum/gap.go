@@ -28,6 +28,3 @@ func (r *Route) withGap(err error, gap bool) error {
 	}
 	return fmt.Errorf("%w; %w", err, GapError(&r.Charter.Charter))
 }
-
-// Qualify adds to an error that the caller draws from g, such as "deleted", that g has a gap, if it has. It may be called while Repair runs.
-func (g Reading) Qualify(err error) error { return g.route.withGap(err, g.Gap) }

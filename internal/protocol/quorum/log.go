@@ -51,7 +51,10 @@ func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) (
 		return nil, proof.Gap{}, fmt.Errorf("%w: no member listed its revisions", ErrRefused)
 	}
 	for ref, v := range l.shown {
-		l.shown[ref] = l.date(v)
+		var unsure bool
+		if l.shown[ref], unsure = l.tally.Date(v, &l.route.Charter.Charter); unsure {
+			err = fmt.Errorf("%w: too few members could say whether a revision has missed its stamp", ErrUnconfirmed)
+		}
 	}
 	log := unpruned(slices.SortedFunc(maps.Values(l.shown), highestFirst))
 	l.backUpNewest(log[0])

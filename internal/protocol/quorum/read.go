@@ -35,8 +35,8 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 	floor := q.Floor
 	q.Floor = proof.Revision{}
 	reading, err := c.ask(link, q)
-	if err == nil && reading.read.findsOrder() {
-		return Reading{}, ErrNoRevision
+	if err == nil {
+		return reading.unlessPruned()
 	}
 	if errors.Is(err, ErrAbsent) && !q.Revision.After(floor) {
 		err = c.checkAbsence(link, q.Block, q.Revision, floor, err)
@@ -364,7 +364,8 @@ func (r *read) heardAll() bool {
 }
 
 func (r *read) date(v proof.Verified) proof.Verified {
-	return r.tally.Date(v, &r.route.Charter.Charter)
+	v, _ = r.tally.Date(v, &r.route.Charter.Charter)
+	return v
 }
 
 func (r *read) confirmations() int { return r.tally.Confirmations(&r.route.Charter.Charter) }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/protocol/seats"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -25,50 +26,81 @@ func (c *Client) readIfNewest(link rpc.Link, q Read) (Reading, error) {
 	return Reading{}, fmt.Errorf("%w: revision %v is not the newest, which is %v", ErrRefused, asked, newest.Revision())
 }
 
-// findsOrder reports whether a member that lacks the named revision shows an order that has pruned it. The copy may be
-// from one that has missed the order, or from a liar. Any t members include an honest one that has an order which was saved.
-func (r *read) findsOrder() bool {
-	if r.holders() >= r.genesis.Threshold {
-		return false
+// unlessPruned returns a reading of a named revision, or ErrNoRevision if some member shows an order that has pruned it.
+// The copy may be from a member that has missed the order, or from a liar.
+func (g Reading) unlessPruned() (Reading, error) {
+	r := g.read
+	order, ruledOut := r.findOrder()
+	if !order.IsZero() {
+		return Reading{}, WithMarks(ErrNoRevision, false, r.date(order).Verdict() == proof.Unanchored)
 	}
-	request, left := &wire.FetchOrders{Blocks: []proof.BlockID{r.block}}, 0
-	for i := range r.sources {
-		if s := &r.sources[i]; s.head != nil && s.head.Revision != r.Revision {
-			r.link.Ask(s.Contact, request, callTimeout)
-			left++
+	if served := r.tally.Served(); served.Ref() == g.Ref() { // more heads may have come
+		g.Verified, g.Unsure = r.tally.Date(served, &g.route.Charter.Charter)
+	}
+	g.Unsure = g.Unsure || !ruledOut
+	return g, nil
+}
+
+// findOrder asks the members that lack the named revision for an order that has pruned it. Any t members include an honest one that
+// has an order which was saved. So there is none if t have the revision still, or have the term open and show no such order.
+func (r *read) findOrder() (order proof.Verified, ruledOut bool) {
+	ch, request := &r.route.Charter, &wire.FetchOrders{Blocks: []proof.BlockID{r.block}}
+	wait := min(max(hearOut, 2*r.patience(new(source))), r.longestWait())
+	var asked []proof.Key
+	var without seats.Set
+	for until, answers := r.askedAt.Add(wait), 0; ; {
+		awaitsHeads := false
+		for i := range r.sources {
+			if s, seat := &r.sources[i], ch.Seat(r.sources[i].ID); seat >= 0 && s.head != nil && s.head.Revision == r.Revision {
+				without.Add(seat)
+			} else if s.waiting() && !r.AnyHolder {
+				awaitsHeads = true
+			}
 		}
-	}
-	until := r.link.Now().Add(min(max(hearOut, 2*r.patience(new(source))), r.longestWait()))
-	for left > 0 && r.holders() < r.genesis.Threshold {
+		if without.Len() >= r.genesis.Threshold {
+			return order, true
+		}
+		for i := range r.sources {
+			if s := &r.sources[i]; s.head != nil && s.head.Revision != r.Revision && !slices.Contains(asked, s.ID) {
+				r.link.Ask(s.Contact, request, callTimeout)
+				asked, until = append(asked, s.ID), r.link.Now().Add(wait)
+			}
+		}
+		if answers == len(asked) && !awaitsHeads {
+			return order, false
+		}
 		a, ok := r.link.Next(until)
 		if !ok {
-			break
-		}
-		if a.Request != request {
+			return order, false
+		} else if a.Request != request {
 			r.take(a)
 			continue
 		}
-		left--
-		if orders, err := rpc.As[*wire.Proofs](a); err == nil && len(orders.Proofs) == 1 && r.isPrunedBy(&orders.Proofs[0]) {
-			return true
+		answers++
+		orders, err := rpc.As[*wire.Proofs](a)
+		if err != nil {
+			continue
+		}
+		switch shown, seat := r.prunedBy(orders.Proofs), ch.Seat(a.From.ID); {
+		case shown.Outranks(order):
+			if order = shown; r.date(order).Verdict() != proof.Unanchored { // or another member may have the stamp
+				return order, false
+			}
+		case shown.IsZero() && seat >= 0 && r.source(a.From.ID).head.Standing == wire.Standing{Term: ch.Term, Open: true}:
+			without.Add(seat)
 		}
 	}
-	return false
 }
 
-// holders counts the members that say that they have the named revision.
-func (r *read) holders() (n int) {
-	for i := range r.sources {
-		if s := &r.sources[i]; s.head != nil && s.head.Revision == r.Revision && r.route.Charter.Seat(s.ID) >= 0 {
-			n++
+// prunedBy returns the order in a member's answer if it has pruned the named revision, and otherwise the zero proof.
+func (r *read) prunedBy(orders []proof.Proof) proof.Verified {
+	if len(orders) == 1 {
+		v, err := r.verifier.Verify(&orders[0], r.now())
+		if err == nil && v.Ref().Block == r.block && v.Revision().After(r.Revision) && orders[0].Proposal.KeepFrom.After(r.Revision) {
+			return v
 		}
 	}
-	return n
-}
-
-func (r *read) isPrunedBy(order *proof.Proof) bool {
-	v, err := r.verifier.Verify(order, r.now())
-	return err == nil && v.Ref().Block == r.block && v.Revision().After(r.Revision) && order.Proposal.KeepFrom.After(r.Revision)
+	return proof.Verified{}
 }
 
 // checkAbsence weighs the cohort's word that it has no such revision, for a client that may have seen that

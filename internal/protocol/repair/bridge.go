@@ -55,5 +55,6 @@ func (r *Repairer) Bridge(link rpc.Link) (time.Duration, error) {
 		return wait, nil
 	}
 	r.cfg.Log.Info("bridged the epochs of retired stewards", "epochs", len(genuine), "left", len(wanted)-len(genuine))
+	defer r.reviewer.again() // proofs may have been marked unanchored for want of these
 	return wait, errors.Join(r.cfg.Store.SetBridges(genuine), r.cfg.Store.Sync())
 }

@@ -316,7 +316,7 @@ func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 		r.wakeForTwin(v.Ref().Block)
 	}
 	switch {
-	case added.New && v.Verdict() == proof.Unanchored:
+	case added.New && v.Verdict() == proof.Unanchored && !r.reanchor(v.Ref()): // the store may have the bridge that it came without
 		r.report(findings.Finding{Kind: findings.Unanchored, Ref: v.Ref(),
 			Detail: "accepted after its term had ended, with no timely stamp"})
 	case added.New && v.Under(r.cfg.Horizons().Of(v.Ref().Block)).Verdict() == proof.Unanchored:

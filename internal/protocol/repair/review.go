@@ -17,6 +17,15 @@ const reviewPage = 1024
 var reviewed = []findings.Kind{findings.Fork, findings.Unanchored}
 
 type reviewer struct {
+	reviewPass
+	alarm alarm
+	heard uint64 // the alarm's rings when the last pass began
+}
+
+// again has the whole index gone through once more.
+func (v *reviewer) again() { v.alarm.ring() }
+
+type reviewPass struct {
 	last    store.Entry // the place in the pass
 	done    bool
 	unnamed [findings.Kinds]bool // some finding has found no room in the book, in this pass
@@ -24,16 +33,18 @@ type reviewer struct {
 
 // Review goes through one page of the index, and reports the forks and unanchored proofs that the book lacks. The book
 // is saved apart from the store, so a power cut or damage can take a report whose proof has survived.
-// It makes one pass after each start, and more while the book has had no room for some.
+// It also judges each unanchored proof again. It makes one pass after each start and after new bridges, and more while the book has had no room for some.
 func (r *Repairer) Review(rpc.Link) (time.Duration, error) {
 	v, start, rest := &r.reviewer, r.cfg.Now(), r.genesis.Timing.Reconcile.Std()
 	overflows := func(k findings.Kind) bool {
 		return slices.ContainsFunc(r.cfg.Findings.Open(k), func(f findings.Finding) bool { return f.Ref.IsZero() })
 	}
-	if v.done && !slices.ContainsFunc(reviewed, overflows) {
+	if v.done && v.heard == v.alarm.rings.Load() && !slices.ContainsFunc(reviewed, overflows) {
 		return rest, nil
 	}
-	v.done = false
+	if v.done = false; v.last.IsZero() {
+		v.heard = v.alarm.rings.Load()
+	}
 	page, err := r.cfg.Store.Scan(proof.Prefix{}, v.last.Ref, reviewPage)
 	if err != nil {
 		return rest, err
@@ -50,14 +61,16 @@ func (r *Repairer) Review(rpc.Link) (time.Duration, error) {
 			r.cfg.Findings.Resolve(findings.Finding{Kind: k})
 		}
 	}
-	*v = reviewer{done: true}
+	if v.reviewPass = (reviewPass{done: true}); v.heard != v.alarm.rings.Load() {
+		return 0, nil
+	}
 	return rest, nil
 }
 
 func (r *Repairer) reviewEntry(e store.Entry) {
 	v := &r.reviewer
 	var due []findings.Finding
-	if e.Unanchored {
+	if e.Unanchored && !r.reanchor(e.Ref) {
 		due = append(due, findings.Finding{Kind: findings.Unanchored, Ref: e.Ref, Detail: "held with no timely stamp"})
 	}
 	if v.last.Block == e.Block && v.last.Revision == e.Revision {
@@ -72,4 +85,14 @@ func (r *Repairer) reviewEntry(e store.Entry) {
 			v.unnamed[f.Kind] = v.unnamed[f.Kind] || !r.cfg.Findings.Names(f)
 		}
 	}
+}
+
+// reanchor verifies a stored proof with the bridges that the store has now. If it is no longer unanchored, its mark and its finding end.
+func (r *Repairer) reanchor(ref proof.Ref) bool {
+	v, err := r.verified(ref)
+	if err != nil || v.Verdict() == proof.Unanchored || r.cfg.Store.Reanchor(v) != nil {
+		return false
+	}
+	r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Unanchored, Ref: ref})
+	return true
 }

@@ -67,7 +67,7 @@ func (r *Repairer) Jobs() []Job {
 		{"file", r.File, &r.filer.bell},
 		{"witness", r.Witness, &r.errands.bell},
 		{"resolve", r.Resolve, nil},
-		{"review", r.Review, nil},
+		{"review", r.Review, &r.reviewer.alarm.bell},
 		{"follow", r.Follow, nil},
 		{"inherit", r.Inherit, &r.inheritAlarm.bell},
 		{"certify", r.Certify, &r.certifier.bell},

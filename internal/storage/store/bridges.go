@@ -63,6 +63,20 @@ func (s *Store) Unbridged(each func(*proof.SignedEpoch)) error {
 	return nil
 }
 
+// Reanchor takes the mark off a revision that was unanchored for want of a bridge. V is its stored proof, verified again.
+// If that has no stamp, the revision goes back into Unstamped.
+func (s *Store) Reanchor(v proof.Verified) error {
+	if v.Stamped() {
+		return s.SetStamp(v.Ref(), v.Proof().Stamp)
+	}
+	return s.update(func() error {
+		if v.Verdict() == proof.Unanchored || !s.revision(v.Ref()).unanchored {
+			return nil
+		}
+		return s.amend(v.Ref(), standing{})
+	})
+}
+
 // SetBridges keeps the bridges of epochs, which the caller has verified.
 func (s *Store) SetBridges(epochs []proof.SignedEpoch) error {
 	for i := range epochs {

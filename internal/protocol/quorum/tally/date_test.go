@@ -41,3 +41,23 @@ func TestAnUnstampedProofIsAnchoredOnlyOnAnHonestMembersWord(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyWithoutItsLateStampDoesNotHideThatStamp(t *testing.T) {
+	net := prooftest.New(5, 7)
+	net.Closes = true
+	old, now := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	bare := old.Commit("atlas", 1, nil)
+	late := new(*bare)
+	net.Horizon.From = now.Charter.Term
+	net.Stamp(late)
+	for _, copies := range [][]*proof.Proof{{bare, late}, {late, bare}} {
+		ty := tally.New(net.Genesis, tally.Question{Block: bare.Proposal.Block(), NoBytes: true})
+		for _, p := range copies {
+			v, _ := net.Verifier().Verify(p, net.Now)
+			ty.AddProof(v)
+		}
+		if got := ty.Result(&now.Charter.Charter).Verdict(); got != proof.Unanchored {
+			t.Errorf("it is %v", got)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/horizon"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -57,6 +58,9 @@ type Result struct {
 	// is still being looked for. A result is fresh if it is settled and has no gap,
 	// unless the question named a revision: members then speak of that one alone.
 	Settled bool
+	// Unsure means that too few members have answered to rule out that an undated revision's
+	// term is closed or, if the question named the revision, that it has been pruned.
+	Unsure bool
 }
 
 // A Tally holds the evidence of one read.
@@ -172,33 +176,22 @@ func (t *Tally) Confirmations(ch *proof.Charter) (count int) {
 	return count
 }
 
-// Date settles the verdict of an undated proof by the horizons in the heads of ch's members, if it can.
-//
-// It is anchored if more members than can be lying hold a lease, and say that its term is still open to stamps.
-// Failing that, it is unanchored if any says that the term is closed, since t members then had a stamp for all that was saved.
-func (t *Tally) Date(v proof.Verified, ch *proof.Charter) proof.Verified {
-	if v.Verdict() != proof.Undated {
-		return v
-	}
-	open, closed := 0, v
+// Date is [horizon.Date] by the heads of ch's members.
+func (t *Tally) Date(v proof.Verified, ch *proof.Charter) (_ proof.Verified, unsure bool) {
+	words := make([]horizon.Word, 0, proof.MaxSigners)
 	for _, h := range t.heads {
-		switch dated := v.Under(h.Horizon); {
-		case ch.Seat(h.member) < 0:
-		case dated.Verdict() == proof.Unanchored:
-			closed = dated
-		case h.Standing == wire.Standing{Term: ch.Term, Open: true}:
-			if open++; open > t.genesis.Faults() {
-				return dated
-			}
+		if ch.Seat(h.member) >= 0 {
+			words = append(words, horizon.Word{From: h.Horizon, Leased: h.Standing == wire.Standing{Term: ch.Term, Open: true}})
 		}
 	}
-	return closed
+	return horizon.Date(t.genesis, v, words)
 }
 
 // Result says what the read may return, given the verified charter of the block's cohort.
 func (t *Tally) Result(ch *proof.Charter) Result {
 	q, revision := &t.question, t.served.Revision()
-	r := Result{Verified: t.Date(t.served, ch)}
+	var r Result
+	r.Verified, r.Unsure = t.Date(t.served, ch)
 	r.Bytes, _ = t.bytesOf(t.served.Ref())
 	// Lost terms bear on no read that asks for a later revision, or has seen one.
 	r.Gap = ch.Gap.Hides(revision) && ch.Gap.Hides(q.Revision) && ch.Gap.Hides(q.Floor)

@@ -1,0 +1,107 @@
+package quorum_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// Each letter is a member. These have the revision:
+//
+//	o  has a lease, and says that its term is open to stamps
+//	h  has heard the same, but has no lease now
+//	H  is like h, but slow
+//	?  has heard nothing since it started
+//
+// These lack it:
+//
+//	n  has the term open, and no order to prune
+//	w  has yet to take over
+//	u  shows an order that has missed its stamp
+//	p  shows the same order with its stamp
+//	-  is silent
+func TestAReadByNumberSaysWhatItCouldNotRuleOut(t *testing.T) {
+	net := prooftest.New(5, 7)
+	net.Closes = true
+	old, now := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	bare, proposal := old.Commit("atlas", 1, nil), old.Propose("atlas", 2, nil)
+	proposal.KeepFrom = proposal.Revision
+	proposal.Sign(net.Owner)
+	stamped, bareOrder, order := old.Commit("atlas", 1, nil), old.Prove(proposal), old.Prove(proposal)
+	net.Stamp(stamped, order)
+	for _, tc := range []struct {
+		members string
+		held    *proof.Proof
+		want    string
+	}{
+		{"ooooo--", stamped, "sure"},
+		{"oonnn--", stamped, "sure"},
+		{"???????", stamped, "sure"},
+		{"oo-----", stamped, "unsure"},
+		{"oooo---", stamped, "unsure"},
+		{"oowwwww", stamped, "unsure"},
+		{"hhhhh??", bare, "sure"},
+		{"hhhHHHH", bare, "sure"},
+		{"hhhh???", bare, "unsure"},
+		{"???????", bare, "unsure"},
+		{"oouuuup", stamped, "pruned"},
+		{"oouuuuu", stamped, "pruned by an unanchored order"},
+	} {
+		client := quorum.NewClient(net.Verifier(), 8, nil)
+		_, _ = client.Learn(routeTo(now))
+		ref := tc.held.Proposal.Ref()
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			seat := now.Charter.Seat(to.ID)
+			if seat < 0 || tc.members[seat] == '-' {
+				return nil, rpctest.Never
+			}
+			kind, delay := tc.members[seat], hop+time.Duration(seat)*time.Microsecond
+			head, orders := &wire.Head{Standing: wire.Standing{Term: now.Charter.Term, Open: true}, Horizon: old.Charter.Term}, new(wire.Proofs)
+			switch kind {
+			case 'n':
+			case 'w':
+				head.Open = false
+			case 'u':
+				head.Horizon, orders.Proofs = now.Charter.Term, []proof.Proof{*bareOrder}
+			case 'p':
+				head.Horizon, orders.Proofs = now.Charter.Term, []proof.Proof{*order}
+			default:
+				head.Open, head.Revision, head.Hash, head.Held, head.Copy = kind == 'o', ref.Revision, ref.Hash, true, &wire.Copy{Proof: *tc.held}
+			}
+			switch kind {
+			case '?':
+				head.Horizon = 0
+			case 'H':
+				delay = 300 * time.Millisecond
+			}
+			switch request.(type) {
+			case *wire.FetchOrders:
+				return orders, delay
+			case *wire.Fetch:
+				return head.Copy, delay
+			}
+			return head, delay
+		})
+		reading, err := client.Read(link, quorum.Read{Block: ref.Block, Revision: ref.Revision})
+		got := "sure"
+		switch {
+		case errors.Is(err, quorum.ErrNoRevision) && errors.Is(err, quorum.ErrUnanchored):
+			got = "pruned by an unanchored order"
+		case errors.Is(err, quorum.ErrNoRevision):
+			got = "pruned"
+		case err != nil:
+			got = err.Error()
+		case reading.Unsure:
+			got = "unsure"
+		}
+		if got != tc.want {
+			t.Errorf("with the members %q the read is %s, want %s", tc.members, got, tc.want)
+		}
+	}
+}
