@@ -37,6 +37,12 @@ type GetOptions struct {
 	Progress func(bytes int)
 }
 
+// A Tombstone is ErrDeleted, with the revision that deleted the block.
+type Tombstone struct{ Revision proof.Revision }
+
+func (t Tombstone) Error() string { return fmt.Sprintf("%v at revision %v", ErrDeleted, t.Revision) }
+func (t Tombstone) Unwrap() error { return ErrDeleted }
+
 // Get returns the newest revision of a block that any member can prove, having
 // raised the floor to it. If the error is a [Caveat], the block is returned too.
 func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, err error) {
@@ -96,9 +102,9 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	}
 	switch {
 	case block.Deleted && (reading.Settled || !o.Revision.IsZero()):
-		return nil, reading.Qualify(fmt.Errorf("%w: %w at revision %v", ErrAbsent, ErrDeleted, block.Revision))
+		return nil, reading.Qualify(fmt.Errorf("%w: %w", ErrAbsent, Tombstone{block.Revision}))
 	case block.Deleted:
-		return nil, reading.Qualify(fmt.Errorf("%w: %w at revision %v, but that is not confirmed", ErrRefused, ErrDeleted, block.Revision))
+		return nil, reading.Qualify(fmt.Errorf("%w: %w, but that is not confirmed", ErrRefused, Tombstone{block.Revision}))
 	}
 	return block, c.Heed(block.Caveat(o))
 }

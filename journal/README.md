@@ -107,3 +107,8 @@ These were fixed after `df229703`:
 - [reads-365](bugs/reads-365.md): A pruned revision was delivered with exit code 0
 - [reads-366](bugs/reads-366.md): `log` listed revisions that the same client had pruned
 - [writes-367](bugs/writes-367.md): A write that was saved too late for its stamp told its writer nothing
+- [protocol-368](bugs/protocol-368.md): `verify` exited with 0 for a proof whose bridge was altered
+- [repair-369](bugs/repair-369.md): A member that slept through a prune reported the pruned revisions as unanchored
+- [verdict-370](bugs/verdict-370.md): After a large loss was mended, `findings` still called some revisions lost
+- [outside-371](bugs/outside-371.md): A gateway's 500 showed the path of its home to anyone
+- [outside-372](bugs/outside-372.md): `If-Match` with a tombstone's tag held alone, and failed in a list

@@ -182,12 +182,39 @@ func (l *lineage) signersOf(e *Epoch) (Council, error) {
 	return l.council(n), nil
 }
 
+// bridges reports whether e's council has retired, and e's bridge leads to the history that it left behind.
+func (l *lineage) bridges(e *SignedEpoch) bool {
+	n := int(e.Council)
+	return n < len(l.successions) && e.Bridge.Root(e.Hash()) == l.successions[n].History
+}
+
+// withTrueBridges returns p, or a copy without the bridges that l does not bear out. Altered reports that l shows one of those to be false.
+func (l *lineage) withTrueBridges(p *Proof) (_ *Proof, altered bool) {
+	drops := func(e *SignedEpoch) bool {
+		if len(e.Bridge.Siblings) == 0 || l.bridges(e) {
+			return false
+		}
+		altered = altered || int(e.Council) < len(l.successions)
+		return true
+	}
+	if drops(&p.Charter.Anchor.Epoch) {
+		p = new(*p)
+		p.Charter.Anchor.Epoch.Bridge = Path{}
+	}
+	if p.Stamp != nil && drops(&p.Stamp.Anchor.Epoch) {
+		p = new(*p)
+		p.Stamp = new(*p.Stamp)
+		p.Stamp.Anchor.Epoch.Bridge = Path{}
+	}
+	return p, altered
+}
+
 // vouchesFor reports whether e, whose signatures hold, cannot be a forgery by
 // retired stewards: an honest serving one signed it, or it is in the history
 // that its council left behind.
 func (l *lineage) vouchesFor(e *SignedEpoch) bool {
 	n := int(e.Council)
-	if n == len(l.successions) || e.Bridge.Root(e.Hash()) == l.successions[n].History {
+	if n == len(l.successions) || l.bridges(e) {
 		return true
 	}
 	serving, current := 0, l.current()

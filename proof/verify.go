@@ -47,10 +47,11 @@ type Verified struct {
 	ref     Ref
 	verdict Verdict
 	stamped bool
+	altered bool // it came with a bridge that is known to lead nowhere
 	late    bool // its stamp shows that its term was closed
 }
 
-// Proof returns the proof, which must not be changed.
+// Proof returns the proof, which must not be changed. It has only those bridges that the verifier has found true.
 func (v Verified) Proof() *Proof { return v.proof }
 
 func (v Verified) Ref() Ref           { return v.ref }
@@ -60,6 +61,15 @@ func (v Verified) IsZero() bool       { return v.proof == nil }
 
 // Stamped reports whether the proof is anchored by a stamp, and so for good.
 func (v Verified) Stamped() bool { return v.stamped }
+
+// CheckBridges returns an error if the proof came with a false bridge, so that a file which holds it has been altered.
+// Nodes and readers only drop such a bridge: nobody signs it, and a liar must not be able to spoil a proof by adding one.
+func (v Verified) CheckBridges() error {
+	if v.altered {
+		return fmt.Errorf("%w: a bridge does not lead to the history of its stewards", ErrInvalid)
+	}
+	return nil
+}
 
 // Outranks reports whether v is served in preference to o: the newer revision,
 // and between two sides of a fork the better verdict, then a timely stamp, then the lower hash.
@@ -159,7 +169,8 @@ func (v *Verifier) Verify(p *Proof, now Time) (Verified, error) {
 	case p.Charter.Closes && p.Stamp == nil:
 		verdict = Undated
 	}
-	return Verified{p, ref, verdict, vouched && stamped, dated && !stamped}, nil
+	p, altered := c.lineage.withTrueBridges(p)
+	return Verified{proof: p, ref: ref, verdict: verdict, stamped: vouched && stamped, altered: altered, late: dated && !stamped}, nil
 }
 
 // CheckProposal checks that p is well formed and signed by a writer whom the

@@ -156,8 +156,11 @@ func testGatewayConditions(t *testing.T, n *network) {
 	}
 	b.put(200, name, "third", token, "If-Match: "+first+", "+second)
 	b.get(200, name).is("third")
-	b.expect(200, http.MethodDelete, name, nil, token, "If-Match: *")
+	tombstone := b.expect(200, http.MethodDelete, name, nil, token, "If-Match: *").Get("ETag")
 	b.get(404, name)
+	b.put(412, name, "no", token, "If-Match: *")
+	b.put(412, name, "no", token, "If-Match: "+first+", "+second)
+	b.put(200, name, "again", token, "If-Match: "+first+", "+tombstone)
 }
 
 // Whichever write wins a race, these conditions hold for the other as well.

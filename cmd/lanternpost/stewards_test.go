@@ -66,7 +66,12 @@ func TestProofsStayAnchoredAfterEveryStewardIsReplacedAndTheRetiredCannotForge(t
 	if verdict := outsider.run("verify", forged, "--json"); strings.Contains(verdict, "unanchored") {
 		t.Fatalf("the forgery should be good enough for one who has not seen the change: %s", verdict)
 	}
-	expectAll(t, f.founder.run("verify", forged, "--json"), `"unanchored"`)
+	f.founder.expect(7, "", "verify", forged) // its bridge is another epoch's
+	bare := readProof(t, forged)
+	bare.Charter.Anchor.Epoch.Bridge = proof.Path{}
+	file, err := bare.MarshalBinary()
+	check(t, err)
+	expectAll(t, f.founder.expect(0, string(file), "verify", "-", "--json"), `"unanchored"`)
 }
 
 // admit has the council vote for those who stay and a newcomer, as the operator's guide says.

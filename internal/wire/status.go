@@ -37,7 +37,8 @@ func (m *Findings) Code(c *codec.Coder) {
 // ListFiled asks a steward for the findings that the ledger keeps. The reply is Filed.
 type ListFiled struct {
 	Skip int // so many have been listed already
-	// OpenLosses asks only for the confirmed losses that are not resolved, acknowledged or not. They fit one page.
+	// OpenLosses asks only for the confirmed losses that are not resolved, acknowledged or not. They fit one page,
+	// and the sender's own open allegations follow as far as there is room.
 	OpenLosses bool
 }
 

@@ -40,6 +40,9 @@ func (cmd *verifyCommand) Run(g *globals) error {
 	}
 	verifier := proof.NewVerifier(genesis, 1)
 	verified, err := cmd.verify(against, verifier, proof.At(time.Now()))
+	if err == nil {
+		err = verified.CheckBridges()
+	}
 	if pair := verifier.Equivocation(); pair != nil {
 		warn("the stewards have signed two different epochs numbered %d, so the ledger has two histories", pair[0].Number)
 	}

@@ -216,7 +216,16 @@ func writeIf(ctx context.Context, h http.Header, c *client.Client, name string, 
 func judge(ctx context.Context, c *client.Client, name string, hasMatch bool, match, noneMatch string) (client.PutOptions, error) {
 	newest, err := c.Get(ctx, name, client.GetOptions{Strict: true, NoBytes: true})
 	absent := errors.Is(err, client.ErrAbsent)
+	tombstone, deleted := errors.AsType[client.Tombstone](err)
+	meets := func(r proof.Revision) bool {
+		return (!hasMatch || listed(match, etag(r))) && !listed(noneMatch, etag(r)) && !listed(noneMatch, "W/"+etag(r))
+	}
+	if absent { // a star stands for no tombstone, but its own tag does, as when it comes alone
+		match, noneMatch = strings.ReplaceAll(match, "*", "-"), strings.ReplaceAll(noneMatch, "*", "-")
+	}
 	switch {
+	case absent && hasMatch && deleted && meets(tombstone.Revision):
+		return client.PutOptions{IfRevision: tombstone.Revision}, nil
 	case absent && hasMatch:
 		return client.PutOptions{}, fmt.Errorf("%w: there is no such block", client.ErrConflict)
 	case absent:
@@ -224,8 +233,7 @@ func judge(ctx context.Context, c *client.Client, name string, hasMatch bool, ma
 	case err != nil:
 		return client.PutOptions{}, err
 	}
-	tag := etag(newest.Revision)
-	if hasMatch && !listed(match, tag) || listed(noneMatch, tag) || listed(noneMatch, "W/"+tag) {
+	if !meets(newest.Revision) {
 		return client.PutOptions{}, fmt.Errorf("%w: the newest revision is %v", client.ErrConflict, newest.Revision)
 	}
 	return client.PutOptions{IfRevision: newest.Revision}, nil

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -195,9 +196,21 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			if cause := causeOf(err); cause != "" {
 				w.Header().Set("Lanternpost-Cause", cause)
 			}
-			refuse(w, r, code, err.Error())
+			refuse(w, r, code, forStrangers(err, code))
 		}
 	})
+}
+
+// forStrangers returns what anyone may be told of a failure. One that is the gateway's own may name its files, and is only logged.
+func forStrangers(err error, code int) string {
+	_, onDisk := errors.AsType[*fs.PathError](err)
+	switch {
+	case onDisk && errors.Is(err, client.ErrUnknown):
+		return "the write may have taken effect, but this gateway has a fault of its own, which its log describes"
+	case onDisk, code == http.StatusInternalServerError && !errors.Is(err, archive.ErrNewerFormat):
+		return "this gateway has a fault of its own, which its log describes"
+	}
+	return err.Error()
 }
 
 // warn logs a request's failure. Any stranger can cause one, so the lines are few and short. The metrics count every reply.

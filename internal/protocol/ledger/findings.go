@@ -294,6 +294,18 @@ func (s *State) UnresolvedLosses() (list []record.Filed) {
 	return append(list, spills[:min(len(spills), maxCases)]...)
 }
 
+// LossesFor returns up to limit of the losses that a peer may have to end: UnresolvedLosses, and then its own open allegations.
+// It may have had no room to remember those. Others are not given them, since their word would confirm a loss before it ended it.
+func (s *State) LossesFor(peer proof.Key, limit int) []record.Filed {
+	list := s.UnresolvedLosses()
+	for _, g := range s.cases.alleged[findings.Loss] {
+		if len(list) < limit && slices.Contains(g.reporters, peer) && !slices.Contains(g.resolvers, peer) {
+			list = append(list, g.Filed)
+		}
+	}
+	return list
+}
+
 func (cs *cases) Code(c *codec.Coder) {
 	for kind := range filedKinds {
 		codePointers(c, &cs.alleged[kind], maxCases)

@@ -270,3 +270,17 @@ func TestAnAcknowledgedLossThatEndsDoesNotHideTheNext(t *testing.T) {
 		t.Errorf("after the second loss, the ledger has %+v", n.Filed(0, 1))
 	}
 }
+
+func TestAPeerIsRemindedOfItsOwnAllegationsUntilItEndsThem(t *testing.T) {
+	n := newNetwork(t, 12)
+	members, lost, found := n.members(n.first()), loss(1), loss(1)
+	found.Resolved = true
+	reminders := func(p *node) int { return len(n.LossesFor(p.identity.Key(), 10)) }
+	if n.tell(members[:1], lost); reminders(members[0]) != 1 || reminders(members[1]) != 0 {
+		t.Errorf("the member that alleged it has %d reminders, and another %d", reminders(members[0]), reminders(members[1]))
+	}
+	if n.tell(members[:1], found); reminders(members[0]) != 0 {
+		t.Error("it is reminded of a loss that it has ended")
+	}
+	n.expectFiled("after its one reporter has ended it", lost, false, true)
+}

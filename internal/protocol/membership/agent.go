@@ -444,7 +444,7 @@ func (a *Agent) EndLosses(link rpc.Link, prefix proof.Prefix, named []record.Fil
 	return council.Submit(link, a.verifier, a.sign(body), false)
 }
 
-// FiledLosses returns the confirmed losses that are not resolved, as some steward lists them.
+// FiledLosses returns the confirmed losses that are not resolved, and this peer's open allegations, as some steward lists them.
 func (a *Agent) FiledLosses(link rpc.Link) ([]record.Filed, error) {
 	page, err := council.Any[*wire.Filed](link, a.verifier, &wire.ListFiled{OpenLosses: true}, nil)
 	if err != nil {

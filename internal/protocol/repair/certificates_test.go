@@ -348,7 +348,7 @@ func TestAMemberEndsACohortsUnnamedLossesOnlyOnceItLacksNoneButTheNamed(t *testi
 	p, named, unnamed, ended := peers[0], w.commit("named", 1, 10), w.commit("unnamed", 1, 10), 0
 	p.give(withoutBytes(named, unnamed)...)
 	p.cfg.FiledLosses = func(rpc.Link) ([]record.Filed, error) {
-		return []record.Filed{{Finding: findings.Finding{Kind: findings.Loss, Ref: named.ref()}}, {Finding: findings.LossesUnder(proof.Prefix{})}}, nil
+		return []record.Filed{{Finding: findings.Finding{Kind: findings.Loss, Ref: named.ref()}, Confirmed: true}, {Finding: findings.Finding{Kind: findings.Loss, Ref: unnamed.ref()}}, {Finding: findings.LossesUnder(proof.Prefix{})}}, nil
 	}
 	p.cfg.EndLosses = func(rpc.Link, proof.Prefix, []record.Filed) error {
 		ended++

@@ -63,7 +63,7 @@ func (r *Repairer) closable() (seats []record.DatedSeat) {
 // borrowStamps asks the cohorts for the stamps of proofs whose terms have closed. A member that was away
 // then, or that has been given a proof with its stamp cut off, finds that the others have one.
 //
-// It returns the proofs that t members have no stamp for. Those outside the peer's seats are left for their cohorts to judge.
+// It returns the proofs that t members have neither a stamp for nor an order to prune. Those outside the peer's seats are left for their cohorts to judge.
 func (r *Repairer) borrowStamps(link rpc.Link, late []proof.Ref) (hopeless []proof.Ref) {
 	if len(late) == 0 {
 		return nil
@@ -79,13 +79,13 @@ func (r *Repairer) borrowStamps(link rpc.Link, late []proof.Ref) (hopeless []pro
 					continue
 				}
 				err := r.borrowFrom(link, member, refs)
+				if refs = r.stillUnstamped(refs); err == nil && len(refs) > 0 { // it has no stamp for what it has pruned, either
+					err = r.fetchOrders(link, member, blocksOf(refs))
+					refs = r.stillUnstamped(refs)
+				}
 				if silent[member.ID] = err != nil; err == nil {
 					answered++
 				}
-				refs = slices.DeleteFunc(slices.Clone(refs), func(ref proof.Ref) bool {
-					e, err := r.cfg.Store.Entry(ref)
-					return err != nil || e.Stamped
-				})
 			}
 			if answered >= r.genesis.Threshold {
 				hopeless = append(hopeless, refs...)
@@ -93,6 +93,22 @@ func (r *Repairer) borrowStamps(link rpc.Link, late []proof.Ref) (hopeless []pro
 		}
 	}
 	return hopeless
+}
+
+// stillUnstamped returns those of refs that the store has, without a timely stamp.
+func (r *Repairer) stillUnstamped(refs []proof.Ref) []proof.Ref {
+	return slices.DeleteFunc(slices.Clone(refs), func(ref proof.Ref) bool {
+		e, err := r.cfg.Store.Entry(ref)
+		return err != nil || e.Stamped
+	})
+}
+
+// blocksOf returns the blocks of refs that are in order, each once.
+func blocksOf(refs []proof.Ref) (blocks []proof.BlockID) {
+	for _, ref := range refs {
+		blocks = append(blocks, ref.Block)
+	}
+	return slices.Compact(blocks)
 }
 
 func (r *Repairer) borrowFrom(link rpc.Link, member proof.Contact, refs []proof.Ref) error {

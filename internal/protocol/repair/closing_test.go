@@ -121,3 +121,31 @@ func TestAnUnstampedProofKeepsItsChanceThroughALongOutageOfTheStewards(t *testin
 		t.Errorf("it is %v, with the findings %v", v.Verdict(), found(findings.Unanchored, peers...))
 	}
 }
+
+func TestAMemberThatSleptThroughAPruneDoesNotCallWhatWasPrunedUnanchored(t *testing.T) {
+	w, peers := newClosingWorld(t)
+	w.commit("atlas", 1, 10, peers...)
+	peers[0].dead = true
+	w.prune("atlas", 2, peers[1:]...)
+	w.run(time.Second, stamp)
+	w.closeOldTerms(peers...)
+	peers[0].dead = false
+	w.run(time.Minute, stamp)
+	if list := found(findings.Unanchored, peers...); len(list) > 0 {
+		t.Errorf("it has reported %v", list)
+	}
+}
+
+func TestAnUnanchoredFindingEndsWhenItsRevisionIsPruned(t *testing.T) {
+	w, peers := newClosingWorld(t)
+	w.commit("atlas", 1, 10, peers...)
+	w.closeOldTerms(peers...)
+	if w.run(time.Minute, stamp); len(peers[0].book.Open(findings.Unanchored)) != 1 {
+		t.Fatal("the revision was not reported")
+	}
+	w.prune("atlas", 1, peers...)
+	w.run(time.Minute, stamp)
+	if list := found(findings.Unanchored, peers[0]); len(list) != 1 || !list[0].Resolved {
+		t.Errorf("the findings are %v", list)
+	}
+}

@@ -34,6 +34,15 @@ func (r *Repairer) endLosses() {
 	}
 }
 
+// endPruned closes this peer's reports of unanchored revisions that have been pruned since, and that nobody can now be served.
+func (r *Repairer) endPruned() {
+	for _, f := range r.cfg.Findings.Open(findings.Unanchored) {
+		if pruned, _ := r.cfg.Store.Pruned(f.Ref); pruned && !f.Ref.IsZero() {
+			r.cfg.Findings.Resolve(f)
+		}
+	}
+}
+
 // reportHoles reports a revision as lost once nobody has given back its damaged proof for as long as a handover waits.
 // Only the ledger can remember such a loss, for later members will never hear of the revision.
 func (r *Repairer) reportHoles() {
@@ -55,6 +64,7 @@ func (r *Repairer) reportHoles() {
 
 // Resolve tells the ledger which of its losses have ended in this peer's seats. Those who filed
 // them may have left since, or have had no room to remember them. The list needs no trust, since the store decides.
+// It also has this peer's own allegations, which end on its word alone.
 func (r *Repairer) Resolve(link rpc.Link) (time.Duration, error) {
 	wait := r.jitter(askLossesEvery * r.genesis.Timing.Reconcile.Std())
 	if err := r.tidyNotes(); err != nil {
@@ -75,6 +85,7 @@ func (r *Repairer) Resolve(link rpc.Link) (time.Duration, error) {
 			break
 		}
 	}
+	losses = slices.DeleteFunc(losses, func(f record.Filed) bool { return !f.Confirmed && !f.Ref.IsZero() })
 	if err = cmp.Or(err, r.endSpills(link, losses)); err != nil {
 		r.cfg.Log.Debug("the ledger's losses are not gone through yet", "err", err)
 	}

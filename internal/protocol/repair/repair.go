@@ -98,7 +98,7 @@ type Config struct {
 	FileFork func(link rpc.Link, a, b *proof.Proof) (known bool, err error)
 	// File hands findings to the ledger, and reports whether it had them all already.
 	File func(rpc.Link, []findings.Finding) (known bool, err error)
-	// FiledLosses returns the confirmed losses that are not resolved, as some steward lists them.
+	// FiledLosses returns the confirmed losses that are not resolved, and this peer's open allegations, as some steward lists them.
 	FiledLosses func(rpc.Link) ([]record.Filed, error)
 	// EndLosses tells the ledger that this member lacks nothing in a cohort, but for the losses in a list from FiledLosses.
 	EndLosses func(rpc.Link, proof.Prefix, []record.Filed) error

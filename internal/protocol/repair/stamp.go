@@ -42,6 +42,7 @@ func (r *Repairer) Stamp(link rpc.Link) (time.Duration, error) {
 	s, wait := &r.stamper, r.jitter(r.genesis.Timing.Stamp.Std())
 	if s.after.IsZero() {
 		s.closable = r.closable()
+		r.endPruned()
 	}
 	batch, err := r.unstamped()
 	if err == nil && len(batch) > 0 {

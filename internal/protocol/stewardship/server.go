@@ -81,7 +81,7 @@ func (s *Server) Answer(from proof.Key, request wire.Message) (wire.Message, err
 		reply := new(wire.Filed)
 		s.Read(func(l *ledger.State) {
 			if m.OpenLosses {
-				reply.Findings = l.UnresolvedLosses()
+				reply.Findings = l.LossesFor(from, wire.MaxFiled)
 				return
 			}
 			reply.Findings, reply.More = Page(l.Filed(m.Skip, wire.MaxFiled+1), wire.MaxFiled)
