@@ -89,6 +89,9 @@ func (r *Repairer) reviewEntry(e store.Entry) {
 
 // reanchor verifies a stored proof with the bridges that the store has now. If it is no longer unanchored, its mark and its finding end.
 func (r *Repairer) reanchor(ref proof.Ref) bool {
+	if len(r.cfg.Verifier.Successions()) == 0 { // no proof can have lacked a bridge
+		return false
+	}
 	v, err := r.verified(ref)
 	if err != nil || v.Verdict() == proof.Unanchored || r.cfg.Store.Reanchor(v) != nil {
 		return false
