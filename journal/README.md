@@ -12,7 +12,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | reads and writes | [floors](floors.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [patterns to exclude](exclude.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
-| repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [restored backups](backups.md) |
+| repair | [reconcile](reconcile.md), [release](release.md), [disks that fail](disk-health.md), [repair in a storm](storms.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [restored backups](backups.md) |
 | the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
 | load | [at a server](load.md), [at a caller](calling-load.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md), [earlier figures](earlier-figures.md) |
@@ -112,3 +112,8 @@ These were fixed after `df229703`:
 - [verdict-370](bugs/verdict-370.md): After a large loss was mended, `findings` still called some revisions lost
 - [outside-371](bugs/outside-371.md): A gateway's 500 showed the path of its home to anyone
 - [outside-372](bugs/outside-372.md): `If-Match` with a tombstone's tag held alone, and failed in a list
+- [store-380](bugs/store-380.md): The verdict was `ok` while members' disks read nothing
+- [store-381](bugs/store-381.md): One unreadable sector got an honest peer evicted
+- [store-382](bugs/store-382.md): Members whose disks hung kept their seats, and the verdict was `ok`
+- [store-383](bugs/store-383.md): Rot that compaction found was mended with no finding
+- [store-384](bugs/store-384.md): A mark that could not be read passed for none

@@ -2,10 +2,13 @@ package peer
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -17,7 +20,11 @@ import (
 // openStore opens a peer's store, unless it holds the blocks of another network. The peer would
 // serve proofs that nobody here accepts, and could be evicted for that.
 func openStore(c *Config) (*store.Store, error) {
-	s, err := store.Open(home.StorePath(c.Dir), store.Options{MaxBytes: c.MaxDiskBytes, Reached: readMark(c.Dir), Log: c.Log})
+	reached, err := readMark(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s, err := store.Open(home.StorePath(c.Dir), store.Options{MaxBytes: c.MaxDiskBytes, Reached: reached, Log: c.Log})
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +53,6 @@ type diskWatch struct {
 	storeID    []byte     // as last seen; it is kept outside the store, to outlive it
 	mark       store.Mark // likewise
 	recoveries uint64
-	unwritable bool
 }
 
 func (p *Peer) watchDisk() *diskWatch {
@@ -60,11 +66,6 @@ func (w *diskWatch) look() {
 	if recoveries := w.store.Recoveries(); recoveries != w.recoveries {
 		w.recoveries = recoveries
 		w.report("its store had damaged contents, or a damaged index")
-	}
-	if was := w.unwritable; w.store.Unwritable() != was {
-		if w.unwritable = !was; w.unwritable {
-			w.report("its disk has free space, and takes no writes")
-		}
 	}
 	id := w.store.ID()
 	if bytes.Equal(id[:], w.storeID) {
@@ -100,17 +101,46 @@ func (w *diskWatch) noteMark() {
 	}
 }
 
-// readMark returns the mark that was last noted in a home, or zero.
-func readMark(dir string) store.Mark {
-	if file, _ := os.ReadFile(home.MarkPath(dir)); len(file) == 8 {
-		return store.Mark(binary.BigEndian.Uint64(file))
+// readMark returns the mark that was last noted in a home, or zero if none has been. A crash can leave the file empty.
+func readMark(dir string) (store.Mark, error) {
+	file, err := os.ReadFile(home.MarkPath(dir))
+	switch {
+	case errors.Is(err, fs.ErrNotExist), err == nil && len(file) == 0:
+		return 0, nil
+	case err == nil && len(file) == 8:
+		return store.Mark(binary.BigEndian.Uint64(file)), nil
+	case err == nil:
+		err = fmt.Errorf("%s is damaged", home.MarkPath(dir))
 	}
-	return 0
+	return 0, fmt.Errorf("cannot tell whether the store has lost its latest records: %w; mend that file, or delete it to leave the check to the stewards", err)
+}
+
+// watchHealth times the disk, and reports each way in which it begins to fail. It leaves the saving of findings to upkeep, since the disk may hang.
+func (p *Peer) watchHealth(ctx context.Context) {
+	for was := store.Sound; ; {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+		health := p.store.Watch()
+		if health == store.Slow { // that is no fault
+			continue
+		}
+		if health > was || health == store.Unwritable && was != health {
+			p.reportDisk(health.String())
+		}
+		was = health
+	}
+}
+
+func (p *Peer) reportDisk(detail string) {
+	p.findings.Report(p.config.Now(), findings.Finding{Kind: findings.Corruption, Peer: p.ID(), Detail: detail})
+	p.config.Log.Warn("finding", "kind", findings.Corruption, "detail", detail)
 }
 
 func (w *diskWatch) report(detail string) {
-	w.config.Log.Warn("finding", "kind", findings.Corruption, "detail", detail)
-	w.findings.Report(w.config.Now(), findings.Finding{Kind: findings.Corruption, Peer: w.ID(), Detail: detail})
+	w.reportDisk(detail)
 	w.saveFindings()
 }
 

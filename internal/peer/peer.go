@@ -233,6 +233,7 @@ func (p *Peer) Run(ctx context.Context) error {
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.maintain(running) })
+	tasks.Go(func() { p.watchHealth(running) })
 	tasks.Go(func() {
 		select {
 		case <-ctx.Done():

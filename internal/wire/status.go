@@ -96,6 +96,9 @@ func (m *Status) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ScrubSeconds)
 }
 
+// DiskOutOfService is the detail of the failure with which a peer answers AskStatus while its disk cannot be read, or hangs.
+const DiskOutOfService = "its disk is out of service"
+
 // A Backlog is the repair that a peer has before it, and how fast that goes.
 type Backlog struct {
 	Copies    uint64 // proven revisions whose bytes it lacks, in its seats
@@ -119,7 +122,7 @@ type SeatStatus struct {
 	Gap         proof.Gap // of the newest charter that the peer knows
 	Revisions   uint64
 	Fingerprint proof.Hash // of those revisions
-	Lost        uint64     // records of proofs and votes that it has found damaged, and still lacks
+	Lost        uint64     // records of proofs and votes that it has found damaged and still lacks, and copies that it cannot read
 }
 
 func (s *SeatStatus) Code(c *codec.Coder) {

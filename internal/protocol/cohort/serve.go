@@ -34,11 +34,12 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 		head.Open = head.Open && m.hasLostNothing(q.Block, func(hole proof.Revision) bool { return hole == q.Revision })
 	}
 	if q.WithProof && !e.IsZero() {
-		if head.Copy, err = m.copyOf(e, q.MaxBytes); err != nil {
+		if head.Copy, err = m.copyOf(e, q.MaxBytes); head.Copy == nil { // the proof is of use without the bytes
 			return nil, err
 		}
 		head.Held = e.Held && (e.Size > q.MaxBytes || head.Copy.HasBytes())
 	}
+	head.Held = head.Held && !m.Store.CannotRead(e.Ref)
 	return head, nil
 }
 
@@ -80,6 +81,7 @@ func (m *Member) served(block proof.BlockID, revision proof.Revision) (store.Top
 }
 
 // copyOf leaves out bytes that turn out to be corrupt; the store has queued them for repair.
+// If the disk fails to read them, the copy comes with an error: to send it as it is would deny that they are here.
 func (m *Member) copyOf(e store.Entry, maxBytes uint32) (*wire.Copy, error) {
 	p, err := m.Store.Proof(e.Ref)
 	if err != nil {
@@ -87,9 +89,12 @@ func (m *Member) copyOf(e store.Entry, maxBytes uint32) (*wire.Copy, error) {
 	}
 	c := &wire.Copy{Proof: *p, Disposable: true}
 	if e.Held && e.Size <= maxBytes {
-		c.Bytes, _ = m.Bytes(e.Ref)
+		c.Bytes, err = m.Bytes(e.Ref)
 	}
-	return c, nil
+	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrNotFound) {
+		return c, nil
+	}
+	return c, err
 }
 
 func (m *Member) fetch(f *wire.Fetch) (wire.Message, error) {

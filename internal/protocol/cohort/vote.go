@@ -337,8 +337,10 @@ func (m *Member) acknowledge(from proof.Key, r *wire.Publish) wire.Message {
 	case pruned: // a later revision has taken its place for good
 	case err != nil:
 		return reply(nil, err)
-	case !e.Held:
+	case !e.Held, len(r.Bytes) == 0 && e.Size > 0 && m.Store.CannotRead(ref):
 		return reply(nil, wire.ErrMissing)
+	case m.Store.CannotRead(ref): // only a liar asks for bytes that it has just been sent
+		return reply(nil, store.ErrUnreadable)
 	default:
 		if m.release(e.Ref); news && m.Published != nil {
 			m.Published(from, ref)

@@ -155,6 +155,10 @@ func (a *Agent) Run(task rpc.Task) error {
 		if err := a.refusal.Load(); err != nil {
 			return *err
 		}
+		if a.Member.Store.Health().OutOfService() { // the stewards then replace the peer as they would a dead one
+			task.Sleep(every/4, nil)
+			continue
+		}
 		b := a.beat(task.Link())
 		settled := a.heed(task, b)
 

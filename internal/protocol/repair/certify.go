@@ -278,7 +278,7 @@ func (r *Repairer) acknowledgements(refs []proof.Ref, sign bool) (*wire.Acks, er
 		} else if err != nil {
 			return nil, err
 		}
-		held[i], list[i].Backed = e.Held, e.Held || r.isBacked(ref)
+		held[i], list[i].Backed = r.serves(e), e.Held || r.isBacked(ref)
 		list[i].Certified, _ = r.cfg.Store.HasCertificate(ref)
 	}
 	if !sign || !slices.Contains(held, true) {

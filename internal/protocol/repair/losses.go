@@ -18,7 +18,7 @@ const askLossesEvery = 3
 func (r *Repairer) isFound(ref proof.Ref) bool {
 	e, _ := r.cfg.Store.Entry(ref)
 	pruned, _ := r.cfg.Store.Pruned(ref)
-	return e.Held || pruned
+	return r.serves(e) || pruned
 }
 
 // endLosses closes this peer's reports of losses that it no longer has reason to make.
@@ -116,7 +116,7 @@ func (r *Repairer) lacksOnly(prefix proof.Prefix, losses []record.Filed) bool {
 			lacking = append(lacking, e.Ref)
 		}
 	}
-	return err == nil && holesErr == nil && !slices.ContainsFunc(lacking, func(ref proof.Ref) bool {
+	return err == nil && holesErr == nil && r.cfg.Store.CountUnreadable(prefix) == 0 && !slices.ContainsFunc(lacking, func(ref proof.Ref) bool {
 		return !slices.ContainsFunc(losses, func(f record.Filed) bool { return f.Ref == ref })
 	})
 }

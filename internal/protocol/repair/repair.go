@@ -245,6 +245,7 @@ func New(c Config) *Repairer {
 		damaged:    recent.New[proof.BlockID, proof.BlockID](wire.MaxSeats),
 	}
 	c.Store.OnLoss(r.noteLost)
+	c.Store.OnRot(r.noteRotten)
 	c.Store.KeepProposals(everywhere)
 	return r
 }
@@ -374,13 +375,10 @@ func (r *Repairer) verified(ref proof.Ref) (proof.Verified, error) {
 
 // Bytes reads a revision's content from the store. If the disk has damaged it,
 // that is reported and another copy is fetched.
-func (r *Repairer) Bytes(ref proof.Ref) ([]byte, error) {
-	bytes, err := r.cfg.Store.Bytes(ref)
-	if errors.Is(err, store.ErrCorrupt) {
-		r.noteRotten(ref)
-	}
-	return bytes, err
-}
+func (r *Repairer) Bytes(ref proof.Ref) ([]byte, error) { return r.cfg.Store.Bytes(ref) }
+
+// serves reports whether the peer may tell others that it holds a revision.
+func (r *Repairer) serves(e store.Entry) bool { return e.Held && !r.cfg.Store.CannotRead(e.Ref) }
 
 func (r *Repairer) noteRotten(ref proof.Ref) {
 	r.report(findings.Finding{Kind: findings.Corruption, Ref: ref, Detail: "the bytes on disk do not match their proof"})

@@ -101,6 +101,9 @@ func (r *Repairer) scrubOn() (pages int, err error) {
 		for _, e := range suspects {
 			err = errors.Join(err, r.scrub(e))
 		}
+		if err != nil {
+			s.began = s.completed // a pass that could not read everything shows no more than the last one did
+		}
 		if s.after = next; next.IsZero() {
 			s.completed = s.began
 		}

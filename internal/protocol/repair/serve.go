@@ -209,6 +209,9 @@ func (r *Repairer) custodyOf(h wire.Holding) (wire.Custody, error) {
 }
 
 func (r *Repairer) custodyGiven(h wire.Holding, e store.Entry) wire.Custody {
+	if r.cfg.Store.CannotRead(e.Ref) {
+		return wire.Lacks
+	}
 	needsBytes, needsStamp := h.Bytes && !e.Held, h.Stamp && !e.Stamped
 	if !needsBytes && !needsStamp {
 		return wire.Has

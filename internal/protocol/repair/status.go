@@ -2,12 +2,15 @@ package repair
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -100,8 +103,13 @@ func (r *Repairer) Backlog() wire.Backlog {
 	}
 }
 
-// Status returns the peer's backlog, usage and seats.
+// Status returns the peer's backlog, usage and seats. It fails while the disk cannot back what the index says.
 func (r *Repairer) Status() (*wire.Status, error) {
+	if health := r.cfg.Store.Health(); health.OutOfService() {
+		return nil, errors.New(wire.DiskOutOfService)
+	} else if health == store.Slow {
+		return nil, fmt.Errorf("%w: %v", wire.ErrBusy, health)
+	}
 	usage := r.cfg.Store.Usage()
 	s := &wire.Status{
 		Backlog:   r.Backlog(),
@@ -124,7 +132,7 @@ func (r *Repairer) Status() (*wire.Status, error) {
 		}
 		s.Seats = append(s.Seats, wire.SeatStatus{
 			Prefix: prefix, Standing: standing, Gap: route.Charter.Gap, Revisions: summary.Count, Fingerprint: summary.Hash,
-			Lost: uint64(max(len(holes), len(r.cfg.Store.Lost(prefix)))),
+			Lost: uint64(max(len(holes), len(r.cfg.Store.Lost(prefix))) + r.cfg.Store.CountUnreadable(prefix)),
 		})
 		// In one order, so that members who have lost the same proofs name the same ones.
 		slices.SortFunc(holes, func(a, b proof.Ref) int { return a.Hash.Compare(b.Hash) })

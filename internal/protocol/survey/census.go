@@ -32,6 +32,7 @@ type respondent struct {
 	proof.Contact
 	seated   bool
 	silent   bool         // it was asked for its status, and gave none
+	diskless bool         // it is silent because its disk is out of service, as it says
 	said     *wire.Status // nil until it is heard
 	reported bool         // it has given its findings
 	stalls   bool         // it has let a question about parts time out, and is not asked another
@@ -103,6 +104,10 @@ func (c *census) askStatus(r *respondent, heard func(*wire.Status) *wire.Status)
 		reply, err := rpc.As[*wire.Status](a)
 		if err != nil {
 			r.silent = !errors.Is(err, wire.ErrBusy) // one that is busy is within reach, and has told us nothing
+			if f, ok := errors.AsType[*wire.Failure](err); ok && f.Detail == wire.DiskOutOfService {
+				r.diskless = true
+				c.askFindings(r)
+			}
 			return
 		}
 		r.said = heard(reply)

@@ -67,6 +67,7 @@ type Status struct {
 
 	Coverage
 	CutShort bool           `json:"cut_short"` // the time ran out before every peer had had its chance to answer
+	Diskless int            `json:"-"`         // seated peers that say that their disks are out of service
 	Unsaved  bool           `json:"-"`         // see [Surveyor]
 	ByCohort []CohortStatus `json:"-"`         // sorted by prefix
 	ByPeer   []PeerStatus   `json:"-"`         // those that answered, sorted by id
@@ -210,6 +211,9 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 	// Among t members who answer, more than f have each saved revision.
 	status.Partial = status.Unlisted > 0 || slices.ContainsFunc(status.ByCohort, func(c CohortStatus) bool { return c.Answered < g.Threshold })
 	status.SilentIDs, status.Unsaved, status.Releases = c.silentPeers(), s.Unsaved, releases(l, status.ByPeer)
+	for _, peer := range c.byID {
+		status.Diskless += count(peer.seated && peer.diskless)
+	}
 	status.Verdict = Judge(g, status)
 	return status, nil
 }

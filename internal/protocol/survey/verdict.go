@@ -64,6 +64,7 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	}
 	r.count(s.Unbacked, "revision is", "revisions are", "proven, but nobody serves the bytes and nothing shows that the write was saved"+s.unbackedIn()+
 		". Its writer may have held the proof back. \"lanternpost findings\" has the names, and the owner can prune the revision.")
+	r.count(s.Diskless, "member has", "members have", "a disk that cannot be read or has stopped answering. \"lanternpost findings\" says which.")
 	r.when(s.CutShort, "The survey ran out of time, so the state of some cohorts is unknown.")
 	r.count(unknown, "cohort has", "cohorts have", "members that were too busy or too slow to say how things stand.")
 	r.when(s.Unread, "The stewards did not list the findings that their ledger keeps, so there may be a loss among them.")

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -185,7 +186,7 @@ func TestNothingThatAnOwnerDoesDuringAHearingConvictsAnHonestPeer(t *testing.T) 
 	const longestHearing = 12 // requests to the accused
 	for name, deed := range deeds {
 		for moment := range longestHearing {
-			victim, asked := honestMember(t, net, c), 0
+			victim, asked := honestMember(t, net, c, storetest.NewDisk(proof.StoreID{})), 0
 			l := rpctest.NewLink(net.Now.Std(), never, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 				if to.ID != victim.ID {
 					return item, 0
@@ -205,11 +206,43 @@ func TestNothingThatAnOwnerDoesDuringAHearingConvictsAnHonestPeer(t *testing.T) 
 	}
 }
 
+func TestADiskThatFailsReadsConvictsNobody(t *testing.T) {
+	net := prooftest.New(3, 4)
+	c, data := net.Seat(proof.Prefix{}), []byte("minutes of the parish council")
+	item := &wire.Copy{Proof: *c.Commit("minutes", 5, data), Bytes: data}
+	verified, err := net.Verifier().Verify(&item.Proof, net.Now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	disk := storetest.NewDisk(proof.StoreID{})
+	victim := honestMember(t, net, c, disk)
+	victim.Handle(proof.Key{}, &wire.Publish{Copy: *item})
+	disk.FailReads(func(_ string, _ int64, n int) error {
+		if n == len(data) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	l := rpctest.NewLink(net.Now.Std(), never, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if to.ID != victim.ID {
+			return item, 0
+		}
+		return victim.Handle(proof.Key{}, request), 0
+	})
+	hearing := audit.Case{Accused: proof.Contact{ID: victim.ID}, Item: verified, Holders: make([]proof.Contact, 1), Verifier: net.Verifier()}
+	if got, why := hearing.Hear(l); got != audit.Inconclusive {
+		t.Errorf("%v (%s)", got, why)
+	}
+	if _, ok := victim.Handle(proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: item.Proof}}).(*wire.Ack); ok {
+		t.Error("it acknowledges bytes that it cannot read")
+	}
+}
+
 // honestMember returns the last member of a cohort, with an empty store.
-func honestMember(t *testing.T, net *prooftest.Network, c *prooftest.Cohort) *cohort.Member {
+func honestMember(t *testing.T, net *prooftest.Network, c *prooftest.Cohort, disk *storetest.Disk) *cohort.Member {
 	seats := len(c.Identities)
 	m := cohort.NewMember(cohort.Config{
-		ID: c.Identities[seats-1].Key(), Store: storetest.NewDisk(proof.StoreID{}).Open(),
+		ID: c.Identities[seats-1].Key(), Store: disk.Open(),
 		Verifier: net.Verifier(), Uptime: func() time.Duration { return 0 },
 	})
 	m.Bytes = m.Store.Bytes

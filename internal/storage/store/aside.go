@@ -333,22 +333,6 @@ func (s *Store) asideBytes(ref proof.Ref, ch *proof.Change) []byte {
 	return nil
 }
 
-// A failedRead is a part of a proposal that the disk would not read.
-type failedRead struct {
-	at    seglog.Extent
-	again bool // a pass of upkeep has failed too
-}
-
-func (s *Store) noteUnreadable(ref proof.Ref, at seglog.Extent) {
-	w := &s.writer
-	if w.unreadable == nil {
-		w.unreadable = make(map[proof.Ref]failedRead)
-	}
-	if _, noted := w.unreadable[ref]; !noted && len(w.unreadable) < maxLost {
-		w.unreadable[ref] = failedRead{at: at}
-	}
-}
-
 // tendAside goes on with the pass over what is set aside or could not be read, for a caller that holds upkeep.
 func (s *Store) tendAside(now time.Time) error {
 	m := &s.maintenance
@@ -363,9 +347,9 @@ func (s *Store) tendAside(now time.Time) error {
 	for seen, moved := 0, int64(0); len(m.tending) > 0 && seen < pageKeys && moved < stepBytes; seen++ {
 		ref := m.tending[0]
 		m.tending = m.tending[1:]
+		s.readAgain(ref)
 		err := s.step(func() error {
 			moved += int64(s.aside.rows[ref].body.Length)
-			s.readAgain(ref)
 			return s.takeBack(ref)
 		})
 		if err != nil && !errors.Is(err, ErrFull) { // compaction, which comes next, may make room
@@ -398,35 +382,11 @@ func (s *Store) planTending(now time.Time) error {
 		return errUnread
 	}
 	all := maps.Clone(s.aside.rows)
-	for ref := range s.writer.unreadable {
-		all[ref] = row{}
+	for _, f := range s.failed.all() {
+		all[f.ref] = row{}
 	}
 	s.maintenance.tending = sortedRefs(all)
 	return nil
-}
-
-// readAgain tries a failed read once more. If it has failed in two passes, on a disk that answers, it is a bad sector.
-func (s *Store) readAgain(ref proof.Ref) {
-	failed, ok := s.writer.unreadable[ref]
-	if !ok {
-		return
-	}
-	delete(s.writer.unreadable, ref)
-	src, err := s.find(ref)
-	if err != nil || !slices.Contains([]seglog.Extent{src.record, src.body, src.amendment}, failed.at) {
-		return
-	}
-	_, err = s.log.Read(failed.at, nil)
-	if !errors.Is(err, ErrUnreadable) {
-		return
-	}
-	if answers := s.log.Answers(); !answers || !failed.again {
-		s.writer.unreadable[ref] = failedRead{failed.at, answers}
-		return
-	}
-	s.logger.Warn("store: set aside what the disk will not read", "revision", ref, "error", err)
-	s.recoveries.Add(1)
-	s.mend(ref, src, failed.at)
 }
 
 // takeBack puts what is set aside of a proposal to use again, as far as it can be.

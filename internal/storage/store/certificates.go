@@ -96,12 +96,12 @@ func (s *Store) certificateOrDrop(ref proof.Ref) (*proof.Certificate, error) {
 
 func (s *Store) dropCertificate(ref proof.Ref) {
 	if s.change(func() { s.setCertificate(ref, seglog.Extent{}) }); s.revision(ref).exists() {
-		s.spoiledCertificates.Add(1)
+		s.recoveries.Add(1)
 	}
 }
 
 // CertificateLosses rises whenever the running store may have lost the certificate of a revision that it still has.
-func (s *Store) CertificateLosses() uint64 { return s.spoiledCertificates.Load() + s.recoveries.Load() }
+func (s *Store) CertificateLosses() uint64 { return s.recoveries.Load() }
 
 // moveCertificate writes a certificate again for compaction. It drops one that cannot be read, rather
 // than keep a segment for it, and one that a rebuild of the index has brought back without its revision.

@@ -57,8 +57,6 @@ type writer struct {
 	emptied      []uint32 // segments that are about to be deleted
 	owed         []record // that only the index has, and the log must take before any other
 	scratch      []byte
-
-	unreadable map[proof.Ref]failedRead
 }
 
 // reserveFor returns the room that a record must leave. Block bytes stop first,
@@ -120,9 +118,6 @@ func (s *Store) Full() bool {
 	}
 	return s.full.Load()
 }
-
-// Unwritable reports whether the disk refuses writes although it has free space, as [Store.Full] last found it.
-func (s *Store) Unwritable() bool { return s.unwritable.Load() }
 
 // refusal returns an ErrFull while the disk takes no writes. Free space says
 // nothing of inodes, a user's quota or a read-only file system, so after a failed write it tries a block's worth.

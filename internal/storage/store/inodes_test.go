@@ -134,14 +134,14 @@ func TestAStoreWithNoFreeInodesIsFullUntilItHasOne(t *testing.T) {
 	files, mark := r.disk.Files(), r.Mark()
 	for range 3 {
 		equal(t, "full", r.Full(), true)
-		equal(t, "unwritable", r.Unwritable(), true)
+		equal(t, "unwritable", r.Health() == store.Unwritable, true)
 		wantError(t, r.Admits(plain.Ref().Block, &plain.proposal().Change), store.ErrFull)
 		check(r.Admits(order.Ref().Block, &order.proposal().Change))
 		check(r.ReserveAdmits(&order.proposal().Change))
 	}
 	r.disk.SetMaxFiles(len(files) + 1)
 	equal(t, "full with one inode", r.Full(), false)
-	equal(t, "unwritable with one inode", r.Unwritable(), false)
+	equal(t, "unwritable with one inode", r.Health() == store.Unwritable, false)
 	equal(t, "the files", fmt.Sprint(r.disk.Files()), fmt.Sprint(files))
 	equal(t, "the mark", r.Mark(), mark)
 	check(r.write(plain))

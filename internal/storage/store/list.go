@@ -171,7 +171,7 @@ func (s *Store) ScanPending(prefix proof.Prefix, after proof.Ref, before proof.T
 func (s *Store) Holds(ref proof.Ref) (bool, error) {
 	return view(s, func() (bool, error) {
 		r, _ := s.either(ref)
-		return r.held(), nil
+		return s.hasBytes(r), nil
 	})
 }
 

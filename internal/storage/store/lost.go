@@ -42,6 +42,9 @@ func (s *Store) OnLoss(f func(proof.Ref)) {
 	}
 }
 
+// OnRot has f called with each proposal whose bytes are given up as damaged, whoever has found that. It must not block, or use the store.
+func (s *Store) OnRot(f func(proof.Ref)) { s.onRot.Store(&f) }
+
 // Lost returns the proposals under a prefix that are lost. If the index cannot be read, it returns all that may be.
 func (s *Store) Lost(prefix proof.Prefix) []proof.Ref {
 	if refs, err := s.readLostUnder(prefix); err == nil {

@@ -81,7 +81,8 @@ func (s *Store) maintain(now time.Time) error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
 	if due(&s.maintenance.inspected, now, inspectEvery) {
-		if err := s.inspect(now); err != nil {
+		err := s.inspect(now)
+		if s.blind.Store(s.readsNothing()); err != nil {
 			return err
 		}
 	}

@@ -82,6 +82,7 @@ type source struct {
 	row
 	proven        bool
 	log           *seglog.Log
+	failed        *failedReads // if set, it is told of the reads that succeed
 	signedCharter *proof.SignedCharter
 	stampAnchor   *proof.Anchor
 	stampHorizon  *proof.Horizon
@@ -92,7 +93,7 @@ func (s *Store) find(ref proof.Ref) (source, error) {
 	if !r.exists() {
 		return source{}, ErrNotFound
 	}
-	return source{row: r, proven: proven, log: s.log}, nil
+	return source{row: r, proven: proven, log: s.log, failed: &s.failed}, nil
 }
 
 func (s *Store) findProof(ref proof.Ref) (source, error) {
@@ -104,7 +105,7 @@ func (s *Store) findProof(ref proof.Ref) (source, error) {
 }
 
 func (s *Store) provenSource(r row) source {
-	src := source{row: r, proven: true, log: s.log, signedCharter: lookup[proof.SignedCharter](s, r.charter)}
+	src := source{row: r, proven: true, log: s.log, failed: &s.failed, signedCharter: lookup[proof.SignedCharter](s, r.charter)}
 	if r.anchor != 0 {
 		src.stampAnchor, src.stampHorizon = s.lookupStamp(&src.signedCharter.Charter, r.anchor)
 	}
@@ -142,7 +143,7 @@ func readOrMend[T any](s *Store, ref proof.Ref, find func(proof.Ref) (source, er
 			return result, err
 		}
 		if errors.Is(err, ErrUnreadable) {
-			s.noteUnreadable(ref, d.at)
+			s.failed.note(ref, d.at)
 			return result, fmt.Errorf("%v: %w", ref, err)
 		}
 		s.logger.Warn("store: found damage", "revision", ref, "error", err)
@@ -170,8 +171,12 @@ func (s *Store) mend(ref proof.Ref, src source, at seglog.Extent) {
 	case src.body:
 		s.setAside(ref, row{body: src.body})
 		next.body = seglog.Extent{}
+		if tell := s.onRot.Load(); tell != nil {
+			defer (*tell)(ref)
+		}
 	case src.amendment:
 		next = next.withoutStamp()
+		s.recoveries.Add(1)
 	default:
 		s.setAside(ref, src.row)
 		s.lose(ref)
@@ -198,6 +203,7 @@ func (src source) bytes() ([]byte, error) {
 	if err != nil {
 		return nil, &damage{src.body, err}
 	}
+	src.failed.forget(src.body)
 	return b, nil
 }
 
@@ -211,6 +217,7 @@ func (src source) read(at seglog.Extent, r record) error {
 	if err != nil {
 		return &damage{at, err}
 	}
+	src.failed.forget(at)
 	return codec.Decode(meta, r)
 }
 

@@ -42,7 +42,7 @@ const skippedSegments = 256
 
 // Recoveries counts the damage that the store has got over by itself since it was
 // opened, and no call has told of: contents that it dropped or put right while reading its
-// log, and indexes that it rebuilt. Lost records show as a new ID.
+// log, stamps and certificates that it dropped, and indexes that it rebuilt. Lost records show as a new ID.
 func (s *Store) Recoveries() uint64 { return s.recoveries.Load() }
 
 // recoverFrom reopens the store if err calls for that, and reports whether the

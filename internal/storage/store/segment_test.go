@@ -155,9 +155,9 @@ func TestAFileThatWasHalfCreatedIsWhatTheStoreProbes(t *testing.T) {
 		check(r.Remove(removed.Ref()))
 		failing = true
 		wantError(t, r.settle(), syscall.EIO)
-		equal(t, "full and unwritable", r.Full() && r.Unwritable(), true)
+		equal(t, "full and unwritable", r.Full() && r.Health() == store.Unwritable, true)
 		if failing = !recovers; recovers {
-			equal(t, "full or unwritable", r.Full() || r.Unwritable(), false)
+			equal(t, "full or unwritable", r.Full() || r.Health() == store.Unwritable, false)
 			check(r.write(w.commit("later", 1, 100)))
 		}
 		r.reopen()
@@ -227,7 +227,7 @@ func TestAFileThatWasHalfCreatedIsProbedThoughTheFolderCannotBeListed(t *testing
 	failing = true
 	wantError(t, r.settle(), syscall.EIO)
 	wantError(t, r.write(w.commit("later", 1, 100)), syscall.EIO)
-	if !r.Full() || !r.Unwritable() {
+	if !r.Full() || r.Health() != store.Unwritable {
 		t.Error("it says that it takes writes")
 	}
 	r.reopen()

@@ -12,7 +12,8 @@
 // If it has forgotten something that it had synced, and cannot say what, it takes a new id.
 //
 // What it cannot read or use is set aside, and is not deleted until it has a good copy again.
-// A read that the disk fails, of the log or the index, is not damage: the call fails, and nothing changes.
+// A read that the disk fails, of the log or the index, is not damage: the call fails, and nothing is dropped.
+// [Store.Health] tells of that, and of a disk that takes no writes or hangs.
 package store
 
 import (
@@ -89,7 +90,7 @@ type Medium interface {
 type Entry struct {
 	proof.Ref
 	Size       uint32
-	Held       bool // the bytes are here; always so if Size is zero
+	Held       bool // the bytes are here, but see [Store.CannotRead]; always so if Size is zero
 	Stamped    bool // in time, so that it is anchored for good
 	Unanchored bool
 }
@@ -132,23 +133,26 @@ type Usage struct {
 // A Store is safe for concurrent use. A change is visible at once, and durable
 // after [Store.Sync]. Where a method takes a limit, zero means none.
 type Store struct {
-	medium              Medium
-	logger              *slog.Logger
-	maxBytes            int64
-	id                  atomic.Pointer[proof.StoreID]
-	savedID             atomic.Pointer[proof.StoreID]
-	roomy               atomic.Bool // any block would be taken, as of the last write
-	unwritable          atomic.Bool
-	recoveries          atomic.Uint64
-	spoiledCertificates atomic.Uint64
-	saving              atomic.Bool                // a checkpoint has been started in the background
-	marked              atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
-	full                atomic.Bool                // as Full last found it
-	losses              atomic.Uint64              // records found damaged since it was opened
-	onLoss              atomic.Pointer[func(proof.Ref)]
-	damaged             *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
-	kept                atomic.Pointer[func() []proof.Prefix]      // see KeepProposals
-	names               nameLists
+	medium     Medium
+	logger     *slog.Logger
+	maxBytes   int64
+	id         atomic.Pointer[proof.StoreID]
+	savedID    atomic.Pointer[proof.StoreID]
+	roomy      atomic.Bool // any block would be taken, as of the last write
+	unwritable atomic.Bool
+	recoveries atomic.Uint64
+	blind      atomic.Bool // as upkeep last found readsNothing
+	calls      diskCalls
+	failed     failedReads
+	saving     atomic.Bool                // a checkpoint has been started in the background
+	marked     atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
+	full       atomic.Bool                // as Full last found it
+	losses     atomic.Uint64              // records found damaged since it was opened
+	onLoss     atomic.Pointer[func(proof.Ref)]
+	onRot      atomic.Pointer[func(proof.Ref)]
+	damaged    *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
+	kept       atomic.Pointer[func() []proof.Prefix]      // see KeepProposals
+	names      nameLists
 
 	// Locks are taken in this order. What mu guards is changed only with writing
 	// held too, so either is enough for reading it, and readers never wait for
@@ -190,7 +194,8 @@ func Open(dir string, o Options) (*Store, error) {
 
 // OpenOn opens the store on a medium.
 func OpenOn(medium Medium, o Options) (*Store, error) {
-	s := &Store{medium: medium, maxBytes: o.MaxBytes, logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
+	s := &Store{maxBytes: o.MaxBytes, logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
+	s.medium = timedMedium{medium, &s.calls}
 	s.damaged = recent.New[proof.BlockID, proof.Revision](2 * maxLost)
 	if err := s.load(nil, o.Reached); err != nil {
 		return nil, errors.Join(err, medium.Close())

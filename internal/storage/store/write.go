@@ -42,7 +42,7 @@ func (s *Store) addPending(update func(func() error) error, p *proof.Proposal, b
 		if s.pruned(ref) {
 			return ErrPruned
 		}
-		if r, _ := s.either(ref); r.held() {
+		if r, _ := s.either(ref); s.hasBytes(r) {
 			return nil
 		}
 		return s.orToMakeRoom(ref.Block, &p.Change, func() error {
@@ -83,7 +83,7 @@ func (s *Store) add(update func(func() error) error, v proof.Verified, bytes []b
 		}
 		// Should this be run again, the first run may have got as far as the log.
 		added.New = added.New || !old.exists()
-		added.GainedBytes = added.GainedBytes || !old.held()
+		added.GainedBytes = added.GainedBytes || !s.hasBytes(old)
 		if err := s.fitProof(v, bytes); err != nil {
 			return err
 		}
@@ -102,14 +102,14 @@ func (s *Store) add(update func(func() error) error, v proof.Verified, bytes []b
 	if err != nil {
 		return Added{}, err
 	}
-	added.GainedBytes = added.GainedBytes && added.Held
+	added.GainedBytes = added.GainedBytes && added.Held && !s.CannotRead(ref)
 	return added, nil
 }
 
 // fitProof adds a proof with as much as there is room for. Bytes that were given are left out only from an order to prune.
 func (s *Store) fitProof(v proof.Verified, given []byte) error {
 	ref, ch, bytes := v.Ref(), &v.Proof().Proposal.Change, given
-	if old, _ := s.either(ref); old.held() {
+	if old, _ := s.either(ref); s.hasBytes(old) {
 		bytes, given = nil, nil
 	} else if len(bytes) == 0 && !s.writer.carrying {
 		if bytes = s.asideBytes(ref, ch); bytes == nil {
@@ -132,7 +132,9 @@ func (s *Store) addProof(v proof.Verified, bytes []byte) (err error) {
 	p := v.Proof()
 	old, proven := s.either(v.Ref())
 	reserve := s.writer.reserveFor(bytes)
-	if proven && (old.stamped || !v.Stamped()) {
+	// A proof that cannot be read may read again, so it gives way only to one that says as much of its date.
+	replaces := s.failed.has(old.record, old.amendment) && (v.Stamped() || old.unstamped())
+	if proven && !replaces && (old.stamped || !v.Stamped()) {
 		if len(bytes) == 0 {
 			return nil
 		}
@@ -166,7 +168,7 @@ func (s *Store) AddBytes(ref proof.Ref, bytes []byte) (gained bool, err error) {
 		switch r := s.revision(ref); {
 		case !r.exists():
 			return ErrNotFound
-		case r.held():
+		case s.hasBytes(r):
 			return nil
 		}
 		gained = true

@@ -1,0 +1,68 @@
+package store
+
+// A Health is the state of a store's disk. Each is graver than those before it, and hides them. See journal/disk-health.md.
+type Health uint8
+
+const (
+	// Sound means that nothing is known to be wrong.
+	Sound Health = iota
+	// Flawed means that the disk fails the reads of some records, and answers others.
+	Flawed
+	// Unwritable means that the disk refuses writes although it has free space, as [Store.Full] last found it.
+	Unwritable
+	// Slow means that the disk has been at one call for so long that nobody can tell yet whether it works.
+	Slow
+	// Unreadable means that the disk reads nothing of the log, or that the store cannot use its index.
+	Unreadable
+	// Hung means that the disk has left one call unanswered for far longer than a busy disk takes.
+	Hung
+)
+
+// These count the calls of [Store.Watch] during one call to the disk. They do not follow a network's timings, because disks do not.
+const (
+	// slowTicks is half of the time that a client gives a write, so the verdict has changed before one fails.
+	slowTicks = 5
+	// hungTicks is as long as a lease with the public timings. The longest single call is a sync of a few megabytes.
+	hungTicks = 20
+)
+
+// OutOfService reports whether the store is of no use to a cohort for now.
+func (h Health) OutOfService() bool { return h >= Unreadable }
+
+func (h Health) String() string {
+	return [...]string{
+		Sound:      "its disk is sound",
+		Flawed:     "its disk fails some reads",
+		Unwritable: "its disk has free space, and takes no writes",
+		Slow:       "its disk is slow to answer",
+		Unreadable: "its disk cannot be read",
+		Hung:       "its disk has stopped answering",
+	}[h]
+}
+
+// Health returns the state of the disk. It never waits for the disk, nor for anybody who does.
+func (s *Store) Health() Health {
+	switch waited := s.calls.longest(); {
+	case waited >= hungTicks:
+		return Hung
+	case s.blind.Load():
+		return Unreadable
+	case waited >= slowTicks:
+		return Slow
+	case s.unwritable.Load():
+		return Unwritable
+	case s.failed.any():
+		return Flawed
+	}
+	return Sound
+}
+
+// Watch is the clock by which the disk is timed. Call it a second after it last returned, from a goroutine that never waits for the disk.
+// Time in which the process is paused or starved then counts for little.
+// It returns the store's health, which is at least Flawed if a read has failed since the last call.
+func (s *Store) Watch() Health {
+	if s.calls.tick(); s.failed.news.Swap(false) {
+		return max(s.Health(), Flawed)
+	}
+	return s.Health()
+}
