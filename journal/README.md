@@ -117,3 +117,4 @@ These were fixed after `df229703`:
 - [store-382](bugs/store-382.md): Members whose disks hung kept their seats, and the verdict was `ok`
 - [store-383](bugs/store-383.md): Rot that compaction found was mended with no finding
 - [store-384](bugs/store-384.md): A mark that could not be read passed for none
+- [verdict-385](bugs/verdict-385.md): The verdict was `ok` while seated members were known to serve nothing

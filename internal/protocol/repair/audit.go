@@ -53,6 +53,7 @@ type auditor struct {
 type suspect struct {
 	seat
 	ref     proof.Ref // the revision to ask for again, before any other
+	accused bool      // this peer has reported its omission, and resolves that if it is cleared
 	given   bool      // it has accepted ref from us
 	due     time.Time // when to look again
 	failure error     // the latest
@@ -71,6 +72,7 @@ func (r *Repairer) Audit(link rpc.Link) (wait time.Duration, err error) {
 		return r.genesis.Timing.Audit.Std(), err
 	}
 	r.stopClocks()
+	r.recallAccused()
 	due := func(s *suspect) bool { return s.away == 0 && !s.due.After(r.cfg.Now()) }
 	if i := slices.IndexFunc(a.suspects, due); i >= 0 {
 		err = r.followUp(link, a.suspects[i])
@@ -210,8 +212,35 @@ func (r *Repairer) pursue(link rpc.Link, s *suspect) error {
 		return r.accuse(link, s)
 	case s.passes < maxStrikes:
 		a.suspects = append(a.suspects, s)
+	case s.accused:
+		r.cfg.Findings.Resolve(findings.Finding{Kind: findings.Omission, Peer: s.member.ID})
 	}
 	return nil
+}
+
+// recallAccused makes a suspect again of each neighbour whose omission has stood for a while. An open
+// report bears on the network's verdict, so it must be either renewed or resolved.
+func (r *Repairer) recallAccused() {
+	a := &r.auditor
+	for _, f := range r.cfg.Findings.Open(findings.Omission) {
+		pursued := slices.ContainsFunc(a.suspects, func(s *suspect) bool { return s.member.ID == f.Peer })
+		if pursued || r.cfg.Date().Sub(f.Last.Std()).Abs() < r.genesis.Timing.Reconcile.Std() {
+			continue
+		}
+		var recalled *suspect
+		for _, route := range r.cfg.Seats.Routes() {
+			if i := route.Charter.Seat(f.Peer); i >= 0 {
+				recalled = &suspect{seat: seat{route.Charter.Prefix, route.Contact(i)}, accused: true}
+				if recalled.prefix.Contains(f.Ref.Block) {
+					recalled.ref = f.Ref
+					break
+				}
+			}
+		}
+		if recalled != nil {
+			a.suspects = append(a.suspects, recalled)
+		}
+	}
 }
 
 // accuse first asks s whether it has an order to prune that we lack.

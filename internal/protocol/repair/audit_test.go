@@ -432,3 +432,22 @@ func TestAMemberThatStallsForOnlyOneBlockIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOmissionStaysOpenUntilTheMemberServesAgain(t *testing.T) {
+	w, peers := newWorld(t)
+	w.fill("block", 20, 100, peers...)
+	peers[0].lie = func(request wire.Message) wire.Message {
+		if _, ok := request.(*wire.Query); ok {
+			return new(wire.Head)
+		}
+		return nil
+	}
+	for _, resolved := range []bool{false, true} {
+		w.run(2*time.Minute, audit)
+		if list := found(findings.Omission, peers...); len(list) != 6 || slices.ContainsFunc(list, func(f findings.Finding) bool { return f.Resolved != resolved }) {
+			t.Errorf("want six omissions with Resolved %v: %+v", resolved, list)
+		}
+		peers[0].lie = nil
+		peers[1].restart()
+	}
+}

@@ -151,6 +151,9 @@ type merger struct {
 	seats  seating
 	faults int
 	now    time.Time
+
+	accusers map[proof.Key][]proof.Key // by peer, those whose reports of its omission are open
+	evicted  map[proof.Key]bool
 }
 
 // addPeer takes a peer's book, and returns the subjects in it.
@@ -185,6 +188,9 @@ func (m *merger) add(peer proof.Key, f findings.Finding, seen map[subject]bool) 
 		into.open, into.closed = into.open+count(seated && !f.Resolved), into.closed+count(seated && f.Resolved)
 		if seated && !f.Resolved && f.Kind == findings.Loss {
 			into.since = append(into.since, f.First)
+		}
+		if !f.Resolved && f.Kind == findings.Omission {
+			m.noteOmission(peer, f.Peer)
 		}
 		m.hear(into, f.Kind, wording{claim{f.Ref, f.Detail}, min(f.Last, proof.At(m.now)).Std(), count(seated), 1})
 	}
@@ -356,6 +362,7 @@ func (m *merger) dropLesserClashes() {
 
 // addLedger comes last, because the ledger has the final word on terms.
 func (m *merger) addLedger(reports []record.Report, acknowledged proof.Term) {
+	m.evicted = make(map[proof.Key]bool)
 	for _, r := range reports {
 		s := subject{Kind: findings.IncompleteHandover, Peer: r.Peer, Ref: proof.Ref{Block: r.Prefix.First(), Revision: proof.Revision{Term: r.Gap.To}}}
 		terms := fmt.Sprintf("terms %d to %d", r.Gap.From, r.Gap.To-1)
@@ -374,6 +381,7 @@ func (m *merger) addLedger(reports []record.Report, acknowledged proof.Term) {
 		case record.WrittenOff:
 			s.Kind, detail = findings.WriteOff, fmt.Sprintf("the cohort of %v gave up on %s; what was saved only there may be lost", r.Prefix, terms)
 		default:
+			m.evicted[r.Peer] = true
 			s.Kind, s.Ref, detail = evictionKind, proof.Ref{Block: r.Block}, strings.TrimSuffix(fmt.Sprintf("%v: %s", r.Event, r.Detail), ": ")
 		}
 		into := m.entry(s)
@@ -391,6 +399,7 @@ func (m *merger) accepts(ref proof.Ref) bool {
 
 // pardon resolves a peer's evictions.
 func (m *merger) pardon(peer proof.Key) {
+	delete(m.evicted, peer)
 	for s, f := range m.merged {
 		if s.Kind == evictionKind && s.Peer == peer {
 			f.Resolved = true

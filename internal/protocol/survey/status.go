@@ -107,10 +107,16 @@ type CohortStatus struct {
 	Writable  int    // of those, how many have an open term and room on disk
 	Complete  int    // of those that answered, how many have that many proofs, the same as the others, and have lost none
 	Fetching  int    // of those, how many lack bytes, for this cohort or another
+
+	// Members that answered, and are not complete whatever they say.
+	Evicted     int
+	Withholding int // by the word of more than f others
 }
 
-// Unreachable reports whether all the members that saved some write could be among the silent.
-func (c CohortStatus) Unreachable(g *proof.Genesis) bool { return c.Silent >= g.Threshold }
+// Unreachable reports whether all the members that saved some write could be among those that are silent or serve nothing.
+func (c CohortStatus) Unreachable(g *proof.Genesis) bool {
+	return c.Silent+c.Withholding >= g.Threshold
+}
 
 // A seating is the members of each cohort. It keeps a peer from speaking for a seat that it does not have.
 type seating map[proof.Prefix][]proof.Key
@@ -283,7 +289,9 @@ func (s *Status) tallyCohort(g *proof.Genesis, from *census, prefix proof.Prefix
 			continue
 		}
 		seat := seatIn(r.said, prefix)
-		c.Answered, c.Reported, c.Writable = c.Answered+1, c.Reported+count(r.reported), c.Writable+count(seat.Open && !r.said.Full)
+		evicted, withholds := from.findings.isEvicted(id), from.findings.withholds(id, members)
+		c.Answered, c.Reported, c.Writable = c.Answered+1, c.Reported+count(r.reported), c.Writable+count(seat.Open && !r.said.Full && !evicted)
+		c.Evicted, c.Withholding = c.Evicted+count(evicted), c.Withholding+count(withholds)
 		if seat.Gap.From != 0 {
 			incomplete++
 		} else if seat.Gap.To > acknowledged {
@@ -297,7 +305,7 @@ func (s *Status) tallyCohort(g *proof.Genesis, from *census, prefix proof.Prefix
 		}
 		if seat.Revisions < size {
 			s.Backlog += size - seat.Revisions
-		} else if seat.Lost == 0 && !astray[place{prefix, id}] {
+		} else if seat.Lost == 0 && !astray[place{prefix, id}] && !evicted && !withholds {
 			c.Complete, c.Fetching = c.Complete+1, c.Fetching+count(r.said.Backlog.Copies > 0)
 		}
 	}

@@ -35,9 +35,12 @@ type Verdict struct {
 // t members. So one liar can make a healthy network Degraded, as it could by switching
 // itself off, but it cannot make one Damaged.
 func Judge(g *proof.Genesis, s *Status) Verdict {
-	var unreachable, unwritable, short, unknown int
+	var unreachable, unwritable, short, unknown, withheld, discredited int
 	for _, c := range s.ByCohort {
+		discredited += count(c.Evicted+c.Withholding > 0)
 		switch {
+		case c.Unreachable(g) && c.Silent < g.Threshold:
+			withheld++
 		case c.Unreachable(g):
 			unreachable++
 		case c.Writable+c.Unheard < g.Threshold:
@@ -57,6 +60,7 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	r.count(s.WrittenOff, "write-off has", "write-offs have", "given up on earlier terms of a cohort, so whatever was saved only in those may be lost.")
 	r.count(s.Incomplete, "cohort", "cohorts", "took over without enough of the earlier members, so saved revisions may be missing.")
 	r.count(unreachable, "cohort has", "cohorts have", fmt.Sprintf("%d or more members that do not answer, so saved revisions may have no holder within reach.", g.Threshold))
+	r.count(withheld, "cohort has", "cohorts have", fmt.Sprintf("%d or more members that fail their audits or do not answer, so saved revisions may have no holder that serves them.", g.Threshold))
 	damaged := len(r) > 0
 
 	if !damaged && s.check() != nil {
@@ -76,6 +80,7 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	r.when(s.Unsaved, "The last write from this machine was not saved.")
 	r.count(s.Concentrated, "cohort has", "cohorts have", fmt.Sprintf("more than %d seats with one operator, who could stop writes or pass off an old revision as the newest.", g.Faults()))
 	r.count(s.Unlisted, "cohort was", "cohorts were", "not surveyed, because nobody showed who is seated there.")
+	r.count(discredited, "cohort has", "cohorts have", "a member that is evicted and still seated, or that fails the audits of the others. \"lanternpost findings\" says which.")
 	r.count(short, "cohort has", "cohorts have", "a member that does not answer, lacks revisions, or differs from the others.")
 	r.count(int(s.Stuck), "copy is", "copies are", "waiting for bytes that nobody served when last asked.")
 	r.count(int(s.UnderWay()), "copy is", "copies are", "still to be made.")

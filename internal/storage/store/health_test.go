@@ -51,7 +51,7 @@ func TestADiskThatReadsNothingIsOutOfServiceUntilItReadsAgain(t *testing.T) {
 		_ = r.Sync()
 		r.disk.FailReads(func(string, int64, int) error { return syscall.EIO })
 		wantError(t, errorOf(r.Bytes(c.Ref())), store.ErrUnreadable)
-		_ = r.settle()
+		_ = r.Maintain(r.now.Add(5 * time.Second))
 		equal(t, "the health", r.Health(), store.Unreadable)
 		r.disk.FailReads(nil)
 		_ = r.Maintain(r.now.Add(10 * time.Second))

@@ -206,7 +206,7 @@ func (b *Book) makeRoom(now time.Time, k Kind) bool {
 	return true
 }
 
-// mayGo reports whether f may make way. Nothing resolves a finding about a peer or a term, so those go by age.
+// mayGo reports whether f may make way. A finding about a peer or a term may never be resolved, so those go by age.
 func (b *Book) mayGo(f *Finding) bool {
 	_, spare := b.spare[f.Subject()]
 	return f.Resolved || spare || !f.Kind.Lasting() && f.Kind != Corruption
