@@ -118,3 +118,6 @@ These were fixed after `df229703`:
 - [store-383](bugs/store-383.md): Rot that compaction found was mended with no finding
 - [store-384](bugs/store-384.md): A mark that could not be read passed for none
 - [verdict-385](bugs/verdict-385.md): The verdict was `ok` while seated members were known to serve nothing
+- [handover-386](bugs/handover-386.md): One rotten bit in an unsaved write got a whole cohort written off
+- [handover-387](bugs/handover-387.md): Short outages in turn ended in a false write-off
+- [repair-388](bugs/repair-388.md): After orderly restarts, members reported as lost what former holders had

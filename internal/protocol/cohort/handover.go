@@ -140,6 +140,8 @@ func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (
 	h.takePartials()
 	defer h.leavePartials()
 	h.lost = slices.DeleteFunc(m.Store.Lost(ch.Prefix), func(ref proof.Ref) bool { return ref.Revision.Term >= ch.Term })
+	h.recall()
+	defer h.remember()
 	if err := h.settleLosses(h.run()); err != nil {
 		return record.TakingOver, err
 	}
@@ -222,7 +224,10 @@ type pastTerm struct {
 	sources   []*source      // by seat
 	closed    []*wire.Closed // by seat; nil until the member has said so
 	lapse     lapse
-	mergedAt  time.Time // when t members had first been merged
+	hash      proof.Hash // of its charter
+	recalled  seats.Set  // the members that earlier handovers have merged into this store
+	noted     seats.Set  // those that the store knows of, with this one's
+	mergedAt  time.Time  // when t members had first been merged
 }
 
 // trace follows the chain of charters back as far as the new one demands.
@@ -301,6 +306,7 @@ func (h *handover) addTerm(old *wire.Route, hash proof.Hash, inGap bool) {
 	}
 	p := &pastTerm{
 		route:     old,
+		hash:      hash,
 		request:   &wire.Close{Old: old.Charter, New: *h.route},
 		inGap:     inGap,
 		leasesEnd: since.Add(h.genesis.Timing.LeaseWait()),
@@ -337,6 +343,7 @@ func (h *handover) run() error {
 		if h.link.Now().After(giveUp) && h.triedAll() && !h.deliberating() {
 			return ErrTooFew
 		}
+		h.remember()
 		h.askStewards()
 		for _, s := range h.sources {
 			switch due := !h.link.Now().Before(s.retryAt); {
@@ -377,6 +384,9 @@ func (h *handover) allMerged() bool {
 }
 
 func (h *handover) isWhole() bool {
+	if slices.ContainsFunc(h.past, h.hasFilledGap) && h.mayOpen() {
+		return true
+	}
 	return !h.truncated && !slices.ContainsFunc(h.past, func(p *pastTerm) bool { return !h.handedOver(p) })
 }
 
@@ -405,6 +415,7 @@ func (h *handover) handedOver(p *pastTerm) bool {
 // A member that crashed cannot know whether its disk is current, or whether a
 // twin of itself still runs. It counts only as a last resort: when there is
 // nobody else to hear from, or too few leases left for a twin to be part of a quorum.
+// So does one that was merged in an earlier handover, since it may have crashed.
 func (h *handover) vouchers(p *pastTerm) seats.Set {
 	var heard, clean, crashed seats.Set
 	for seat, closed := range p.closed {
@@ -422,7 +433,7 @@ func (h *handover) vouchers(p *pastTerm) seats.Set {
 		}
 	}
 	if heard.Len() == len(p.closed) || h.waitedOut(p) {
-		return clean | crashed
+		return clean | crashed | p.recalled
 	}
 	return clean
 }
@@ -438,7 +449,7 @@ func (h *handover) outOfTime() bool {
 }
 
 func (h *handover) triedAll() bool {
-	return !slices.ContainsFunc(h.sources, func(s *source) bool { return s.state != merged && s.failures == 0 })
+	return !slices.ContainsFunc(h.sources, func(s *source) bool { return s.state < finishing && s.failures == 0 })
 }
 
 // standing returns how it is with the new term at this member.

@@ -47,6 +47,8 @@ type source struct {
 	awaited  []wire.Message    // requests whose answers the state waits for
 	queue    []proof.Proposal  // pending proposals whose bytes are still to fetch
 	fetching []*proof.Proposal // those that have been asked for
+	singly   int               // so many of the queue are to be asked for one at a time
+	unserved []proof.Proposal  // those whose bytes it has refused
 	next     *wire.ListPending
 	window   window
 	partial  *partial // the large proposal that it was last asked for; this outlasts a failure
@@ -64,8 +66,9 @@ type state uint8
 const (
 	idle state = iota
 	closing
-	carrying // pending proposals
-	pulling  // proofs
+	carrying  // pending proposals
+	pulling   // proofs
+	finishing // only what it has left unserved
 	merged
 )
 
@@ -133,13 +136,16 @@ func (h *handover) resume() time.Duration {
 		if s.state == idle && s.unaware > 0 {
 			wait = min(wait, briefPause)
 		}
+		if s.state == finishing {
+			h.finish(s)
+		}
 		if s.state != pulling {
 			continue
 		}
 		if done, err := h.pull.Done(s.ID); err != nil {
 			h.fail(s)
 		} else if done {
-			s.state, s.pulled, h.reviewAt = merged, true, time.Time{}
+			h.finish(s)
 		}
 	}
 	h.review()
@@ -159,6 +165,10 @@ func (h *handover) fail(s *source) {
 }
 
 func (h *handover) take(s *source, a rpc.Answer) error {
+	if refusesBytes(a) && len(s.unserved) < maxUnserved {
+		s.passOver()
+		return nil
+	}
 	switch request := a.Request.(type) {
 	case *wire.Close:
 		return h.takeClosed(s, request.Old.Prefix, request.Old.Term, a)
@@ -214,6 +224,10 @@ func (h *handover) keep(p *proof.Proposal, content []byte) error {
 	if err := p.CheckContent(content); err != nil {
 		return err
 	}
+	return h.carryOver(p, content)
+}
+
+func (h *handover) carryOver(p *proof.Proposal, content []byte) error {
 	carry := h.Store.CarryPending
 	if !h.vouchesFor(p) {
 		carry = h.Store.CarryUnvouched
@@ -290,7 +304,7 @@ func (h *handover) carry(s *source) {
 		h.ask(s, s.next)
 		s.next = nil
 	case s.pulled:
-		s.state, h.reviewAt = merged, time.Time{}
+		h.finish(s)
 	default:
 		s.state = pulling
 		h.pull.Merge(s.Contact, s.store)
@@ -302,11 +316,14 @@ func (h *handover) carry(s *source) {
 func (h *handover) nextBatch(s *source) (refs []proof.Ref, err error) {
 	for total := 0; len(s.queue) > 0 && len(refs) < wire.MaxBlocks && err == nil; s.queue = s.queue[1:] {
 		switch p := &s.queue[0]; {
-		case h.overtaken(p):
+		case h.overtaken(p) && !h.isBare(p):
 		case p.Size == 0:
 			err = h.keep(p, nil)
 		case s.partial.completes(p):
 			err, s.partial = h.keep(p, slices.Concat(s.partial.pieces...)), nil
+		case s.singly > 0 && len(refs) == 1:
+			s.singly--
+			return refs, nil
 		case total+int(p.Size) > s.window.bytes():
 			return refs, nil
 		default:

@@ -108,7 +108,7 @@ func (p *pastTerm) accounts(of seats.Set, block proof.BlockID) (accounts witness
 
 // deliberating reports whether some term could be handed over but for doubts, which review will settle in time.
 func (h *handover) deliberating() bool {
-	return slices.ContainsFunc(h.sources, func(s *source) bool { return s.pulled && s.state != merged }) ||
+	return slices.ContainsFunc(h.sources, func(s *source) bool { return s.pulled && s.state < finishing }) ||
 		slices.ContainsFunc(h.past, func(p *pastTerm) bool { return h.vouchers(p).Len() >= h.genesis.Threshold && !h.handedOver(p) })
 }
 

@@ -27,6 +27,7 @@ type takeover struct {
 // TookOver says that a handover has made the peer ready in a term. If it was whole, the terms
 // before may be closed to stamps, as far as this member goes, once it has had what it took stamped.
 func (r *Repairer) TookOver(ch *proof.Charter, whole bool) {
+	r.former.save(r.cfg.Store)
 	if t := &r.takeovers; whole && ch.Closes && ch.Previous != (proof.Hash{}) {
 		t.mu.Lock()
 		defer t.mu.Unlock()

@@ -83,3 +83,13 @@ func TestRotThatCompactionFindsIsReportedAndWakesRepair(t *testing.T) {
 		t.Errorf("findings: %+v", list)
 	}
 }
+
+func TestAScrubFindsRotInAnUnsavedWrite(t *testing.T) {
+	w, peers := newWorld(t)
+	p, draft := peers[0], w.commit("draft", 1, 600)
+	must(0, p.store.AddPending(&draft.proof.Proposal, draft.bytes))
+	p.disk.Corrupt(draft.bytes)
+	if w.run(time.Minute, scrub); len(found(findings.Corruption, p)) != 1 {
+		t.Error("the rot is not reported")
+	}
+}

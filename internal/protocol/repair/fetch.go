@@ -62,6 +62,7 @@ type sweep struct {
 // Fetch gets one page of wanted bytes, for the seat where copies are fewest.
 func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 	r.loadMisses()
+	r.former.save(r.cfg.Store)
 	if r.cfg.Now().Sub(r.fetcher.worked) > longestRound+r.genesis.Timing.Reconcile.Std() {
 		r.fetcher.sweeps = nil // it has been paused, or its store out of use, and new sweeps count none of that time
 	}

@@ -4,22 +4,54 @@ import (
 	"slices"
 	"sync"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
 )
 
-const maxFormerHolders = 256
+const (
+	maxFormerHolders = 256
+	formerNote       = "repair/former"
+)
 
 // formerHolders are the members of earlier terms that handovers have met, who may have bytes that no
-// present member has. They need not be remembered across a restart, because they also offer what they have.
+// present member has. The store keeps them, or after a restart those bytes would be called lost without asking.
 type formerHolders struct {
-	mu   sync.Mutex
-	list []seat // oldest first
+	mu      sync.Mutex
+	list    seatList // oldest first
+	unsaved bool
+}
+
+type seatList []seat
+
+func (l *seatList) Code(c *codec.Coder) {
+	codec.ListFunc(c, (*[]seat)(l), maxFormerHolders, func(s *seat) {
+		s.prefix.Code(c)
+		s.member.Code(c)
+	})
+}
+
+func (f *formerHolders) load(s *store.Store) {
+	if note, _ := s.Note(formerNote); codec.Decode(note, &f.list) != nil {
+		f.list = nil // they also offer what they have, though later
+	}
+}
+
+// save writes down any news, if the store lacks bytes. It is synced with the first of those that come.
+func (f *formerHolders) save(s *store.Store) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.unsaved && s.Usage().Wanted > 0 {
+		f.unsaved = s.SetNote(formerNote, codec.Encode(&f.list)) != nil
+	}
 }
 
 func (f *formerHolders) remember(s seat) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.list = slices.DeleteFunc(f.list, func(o seat) bool { return o.prefix == s.prefix && o.member.ID == s.member.ID })
+	same := func(o seat) bool { return o.prefix == s.prefix && o.member.ID == s.member.ID }
+	f.unsaved = f.unsaved || !slices.ContainsFunc(f.list, func(o seat) bool { return same(o) && slices.Equal(o.member.Addrs, s.member.Addrs) })
+	f.list = slices.DeleteFunc(f.list, same)
 	f.list = append(f.list[max(len(f.list)-maxFormerHolders+1, 0):], s)
 }
 

@@ -244,6 +244,7 @@ func New(c Config) *Repairer {
 		serving:    recent.New[proof.Ref, []*wire.Piece](maxServing),
 		damaged:    recent.New[proof.BlockID, proof.BlockID](wire.MaxSeats),
 	}
+	r.former.load(c.Store)
 	c.Store.OnLoss(r.noteLost)
 	c.Store.OnRot(r.noteRotten)
 	c.Store.KeepProposals(everywhere)

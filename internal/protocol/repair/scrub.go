@@ -3,8 +3,11 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -42,9 +45,10 @@ func (p *scrubPlace) Code(c *codec.Coder) {
 
 type scrubber struct {
 	scrubPlace
-	saved scrubPlace
-	noted time.Time                  // when saved was last read from the store, or written to it
-	last  atomic.Pointer[proof.Time] // completed, for other goroutines; nil until the first round
+	pending proof.Ref // how far the scrub of pending proposals has got
+	saved   scrubPlace
+	noted   time.Time                  // when saved was last read from the store, or written to it
+	last    atomic.Pointer[proof.Time] // completed, for other goroutines; nil until the first round
 }
 
 // savedScrub returns the place that the store has kept. With none that can be read, a new pass begins.
@@ -81,6 +85,7 @@ func (r *Repairer) Scrub(rpc.Link) (time.Duration, error) {
 		s.began = proof.At(start)
 	}
 	pages, err := r.scrubOn()
+	err = errors.Join(err, r.scrubPending())
 	s.last.Store(new(s.completed))
 	moved := s.after != s.saved.after && start.Sub(s.noted) >= noteScrubEvery
 	if moved || s.completed.Std().Sub(s.saved.completed.Std()).Abs() >= notePassEvery*period {
@@ -111,6 +116,24 @@ func (r *Repairer) scrubOn() (pages int, err error) {
 			return pages, err
 		}
 	}
+}
+
+// scrubPending reads a page of the pending proposals, since those stay until their blocks are written again.
+func (r *Repairer) scrubPending() error {
+	s, read := &r.scrubber, 0
+	refs, next, err := r.cfg.Store.ScanPending(proof.Prefix{}, s.pending, math.MaxUint64, scrubRevisions)
+	for _, ref := range refs {
+		bytes, failure := r.Bytes(ref)
+		if read += len(bytes); !gone(failure) {
+			err = errors.Join(err, failure)
+		}
+		if pool.Put(bytes); read >= scrubBytes {
+			next = ref
+			break
+		}
+	}
+	s.pending = next
+	return err
 }
 
 // scrub looks again at a suspect. The store takes what fails its checksum out of the

@@ -29,7 +29,11 @@ func (s *Store) AddPending(p *proof.Proposal, bytes []byte) error {
 }
 
 // CarryPending is AddPending for a handover. It succeeds in a full store, while the headroom lasts.
+// Given no bytes, it keeps the proposal as one whose bytes are damaged.
 func (s *Store) CarryPending(p *proof.Proposal, bytes []byte) error {
+	if bytes == nil {
+		return s.keepPending(s.carry, p, nil)
+	}
 	return s.addPending(s.carry, p, bytes)
 }
 
@@ -37,6 +41,10 @@ func (s *Store) addPending(update func(func() error) error, p *proof.Proposal, b
 	if len(bytes) != int(p.Size) {
 		return proof.ErrContent
 	}
+	return s.keepPending(update, p, bytes)
+}
+
+func (s *Store) keepPending(update func(func() error) error, p *proof.Proposal, bytes []byte) error {
 	ref := p.Ref()
 	return update(func() error {
 		if s.pruned(ref) {
