@@ -121,3 +121,4 @@ These were fixed after `df229703`:
 - [handover-386](bugs/handover-386.md): One rotten bit in an unsaved write got a whole cohort written off
 - [handover-387](bugs/handover-387.md): Short outages in turn ended in a false write-off
 - [repair-388](bugs/repair-388.md): After orderly restarts, members reported as lost what former holders had
+- [store-389](bugs/store-389.md): A record that was mended wrongly kept the store from opening, or was believed

@@ -433,10 +433,17 @@ func (s *Store) replay(afterEach func()) (found findings, err error) {
 	if s.finishPrunes(s.unfinishedPrunes()...); s.index.Err() != nil {
 		return found, s.index.Err()
 	}
+	var mended []proof.Ref
 	losses, err := s.log.Replay(s.state.through, func(kind seglog.Kind, meta []byte, at seglog.Place) error {
 		r, err := decodeRecord(kind, meta)
-		if err != nil {
+		switch {
+		case err != nil && at.Rotten, err == nil && at.Mended && !isGenuine(r):
+			return seglog.ErrCorrupt
+		case err != nil:
 			return fmt.Errorf("segment %d at %d: %w", at.Meta.Segment, at.Meta.Offset, err)
+		}
+		if r, ok := r.(*proofRecord); ok && at.Mended {
+			mended = append(mended, r.proposal.Ref())
 		}
 		if at.Rotten {
 			s.recoveries.Add(1)
@@ -457,7 +464,7 @@ func (s *Store) replay(afterEach func()) (found findings, err error) {
 		kept, aside := s.aside.rows[ref]
 		return !r.wanted() && !(aside && kept.body.IsZero())
 	})
-	found.lost = losses > 0 || s.lacksSegments() || len(s.note(lossNote).value) > 0
+	found.lost = losses > 0 || slices.ContainsFunc(mended, s.lacksCharter) || s.lacksSegments() || len(s.note(lossNote).value) > 0
 	found.flaws = s.log.Flaws()
 	return found, err
 }

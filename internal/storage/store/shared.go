@@ -107,13 +107,18 @@ func (s *Store) sharedValue(id sharedID) *sharedValue {
 	return v
 }
 
+// firstID returns the id that a value gets unless another has it.
+func firstID(encoding []byte) sharedID {
+	hash := sha256.Sum256(encoding)
+	return sharedID(binary.BigEndian.Uint64(hash[:])>>1) + 1
+}
+
 // intern returns the id of a value, and stores it if it is new.
 func (s *Store) intern(value codec.Value, reserve int64) (sharedID, error) {
 	s.writer.scratch = codec.Append(s.writer.scratch[:0], value)
 	encoding := s.writer.scratch
-	hash := sha256.Sum256(encoding)
 	// An id is short enough for a collision to be found, so compare, and move on if need be.
-	for id := sharedID(binary.BigEndian.Uint64(hash[:])>>1) + 1; ; id++ {
+	for id := firstID(encoding); ; id++ {
 		switch known := s.sharedValue(id); {
 		case known == nil:
 			return id, s.commit(&sharedRecord{id, bytes.Clone(encoding)}, nil, reserve)

@@ -47,6 +47,7 @@ type Place struct {
 	Meta, Body Extent
 	Spoilt     Extent // where the body should be, if Replay found it damaged or could not read it
 	Rotten     bool   // Replay found some part of the record damaged
+	Mended     bool   // it has put the metadata right, unless worse damage has passed for one byte
 }
 
 // A Position is the end of a record. The zero Position is the start of the log.

@@ -19,6 +19,7 @@ const (
 )
 
 // A Visitor receives a record. The metadata is good only until it returns.
+// If it returns [ErrCorrupt] itself, the record counts as lost.
 type Visitor func(kind Kind, meta []byte, at Place) error
 
 // Replay visits the records after from, cuts off a torn tail and syncs the
@@ -83,6 +84,7 @@ type reader struct {
 	filled uint32 // the end of the last record visited
 	losses int
 
+	mendedMeta bool  // of the last record
 	unreadable bool  // the disk has failed a read
 	err        error // it has failed so many that nothing can be concluded
 
@@ -114,9 +116,7 @@ func (r *reader) replay(visit Visitor) error {
 			}
 			return nil
 		case state == badRecord:
-			if r.losses++; r.losses == 1 {
-				r.log.flaws = append(r.log.flaws, Extent{Segment: r.number, Offset: at.Offset})
-			}
+			r.lose(at)
 		case h.kind == kindSeal:
 			r.noteSeal(meta)
 		default:
@@ -124,13 +124,21 @@ func (r *reader) replay(visit Visitor) error {
 			if place.Rotten = state != sound; state == badBody {
 				place.Body, place.Spoilt = Extent{}, place.Body
 			}
-			r.filled = r.offset
-			if err := visit(h.kind, meta, place); err != nil {
+			r.filled, place.Mended = r.offset, r.mendedMeta
+			if err := visit(h.kind, meta, place); err == ErrCorrupt {
+				r.lose(at)
+			} else if err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (r *reader) lose(at Position) {
+	if r.losses++; r.losses == 1 {
+		r.log.flaws = append(r.log.flaws, Extent{Segment: r.number, Offset: at.Offset})
+	}
 }
 
 func (r *reader) noteSeal(meta []byte) {
@@ -168,7 +176,7 @@ func (r *reader) next() (h header, meta []byte, state damage) {
 		return h, nil, badRecord
 	}
 	meta, body := record[HeaderBytes:][:h.metaBytes], record[HeaderBytes+h.metaBytes:]
-	if checksum(meta) != h.metaCRC {
+	if r.mendedMeta = checksum(meta) != h.metaCRC; r.mendedMeta {
 		if meta, state = bytes.Clone(meta), mended; !mend(meta, 0, h.metaCRC) {
 			return h, nil, badRecord
 		}

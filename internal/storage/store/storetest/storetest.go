@@ -5,6 +5,7 @@ package storetest
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -153,6 +154,20 @@ func (d *Disk) Corrupt(needle []byte) (found bool) {
 		for name, f := range d.files {
 			if bytes.Contains(f.data, needle) {
 				d.files[name], found = file{bytes.ReplaceAll(f.data, needle, flipped), f.synced}, true
+			}
+		}
+	})
+	return found
+}
+
+// Garble flips the bits of a mask, so far after the first copy of needle in each file, and reports whether there was one.
+func (d *Disk) Garble(needle []byte, offset int, mask []byte) (found bool) {
+	d.edit(func() {
+		for name, f := range d.files {
+			if i := bytes.Index(f.data, needle); i >= 0 {
+				f.data = bytes.Clone(f.data)
+				subtle.XORBytes(f.data[i+offset:], f.data[i+offset:], mask)
+				d.files[name], found = f, true
 			}
 		}
 	})
