@@ -122,3 +122,5 @@ These were fixed after `df229703`:
 - [handover-387](bugs/handover-387.md): Short outages in turn ended in a false write-off
 - [repair-388](bugs/repair-388.md): After orderly restarts, members reported as lost what former holders had
 - [store-389](bugs/store-389.md): A record that was mended wrongly kept the store from opening, or was believed
+- [store-390](bugs/store-390.md): After an upgrade, certificates filled stores and stopped stamps
+- [store-391](bugs/store-391.md): Each restart let a full peer pass its limit by another 64 MiB

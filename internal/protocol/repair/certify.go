@@ -181,6 +181,8 @@ func (r *Repairer) needsCertificate(w wish) bool {
 		return false
 	case !e.Held:
 		return !r.isBacked(w.Ref)
+	case r.predatesCertificates(w.Ref) && !r.cfg.Store.HasRoomToSpare(): // its term backs it, and writes need the room more
+		return false
 	case w.unchecked:
 		return !r.isCertified(w.Ref)
 	}
@@ -296,4 +298,10 @@ func (r *Repairer) acknowledgements(refs []proof.Ref, sign bool) (*wire.Acks, er
 		}
 	}
 	return &wire.Acks{List: list}, nil
+}
+
+// predatesCertificates reports whether a revision is of a term that the store took over under a release that made none.
+func (r *Repairer) predatesCertificates(ref proof.Ref) bool {
+	through, _ := r.cfg.Store.UncertifiedThrough() // in doubt, it gets a certificate
+	return ref.Revision.Term <= through && !r.wasFoundUnsaved(ref)
 }

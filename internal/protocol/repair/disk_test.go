@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"syscall"
@@ -91,5 +92,24 @@ func TestAScrubFindsRotInAnUnsavedWrite(t *testing.T) {
 	p.disk.Corrupt(draft.bytes)
 	if w.run(time.Minute, scrub); len(found(findings.Corruption, p)) != 1 {
 		t.Error("the rot is not reported")
+	}
+}
+
+func TestCertificatesForOldRevisionsDoNotFillAStore(t *testing.T) {
+	w, peers := newWorld(t)
+	old := w.commit("atlas", 1, 100).unsaved()
+	for _, p := range peers {
+		p.give(old)
+		must(0, p.store.SetNote("ready/"+proof.Prefix{}.String(), binary.BigEndian.AppendUint64(nil, uint64(w.route.Charter.Term))))
+	}
+	peers[0].disk.SetCapacity(2 << 20)
+	if peers[0].store.Full() {
+		t.Fatal("the store is full already")
+	}
+	w.run(time.Minute, certify)
+	for i, p := range peers {
+		if has := must(p.store.HasCertificate(old.ref())); has != (i > 0) {
+			t.Errorf("peer %d has a certificate: %v", i, has)
+		}
 	}
 }

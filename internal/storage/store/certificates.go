@@ -45,7 +45,7 @@ func (s *Store) SetCertificate(c *proof.Certificate) error {
 		if !s.revision(c.Ref).exists() {
 			return ErrNotFound
 		}
-		return s.commit(&certificateRecord{*c}, nil, s.writer.reserveFor(nil))
+		return s.commit(&certificateRecord{*c}, nil, s.writer.certificateReserve())
 	})
 }
 

@@ -38,24 +38,25 @@ const (
 // A writer is what only the holder of Store.writing uses.
 type writer struct {
 	segmentBytes int64
-	room         int64    // as last measured, less what was written since
-	free         int64    // on the disk as last measured, whatever MaxBytes allows
-	carrying     bool     // the change under way may use the headroom
-	carried      int64    // bytes of that which are used
-	relieving    bool     // the change under way makes room, and may use the reserve
-	relieved     int64    // bytes so written since compaction last freed any
-	refused      error    // why the disk last failed a write, until it is seen to take them again
-	skipTo       uint32   // the next segment must have a number above this
-	overrunning  bool     // the change under way is compaction's, and may go on in a last segment that is full
-	overran      int64    // bytes that handovers and notes have put past the usual end of the last segment
-	indexFrom    uint32   // the oldest segment in which a saved index may end, or zero if none can have been saved
-	unmeasured   int64    // bytes written since then
-	unsaved      int64    // bytes written since the last checkpoint began
-	backlog      int      // the index's unsaved bytes when a checkpoint last failed
-	layoutDue    bool     // the log's latest layoutRecord is out of date
-	fenceDue     bool     // the medium has failed to keep out older releases
-	emptied      []uint32 // segments that are about to be deleted
-	owed         []record // that only the index has, and the log must take before any other
+	room         int64      // as last measured, less what was written since
+	free         int64      // on the disk as last measured, whatever MaxBytes allows
+	carrying     bool       // the change under way may use the headroom
+	carried      int64      // bytes of that which are used
+	relieving    bool       // the change under way makes room, and may use the reserve
+	relieved     int64      // bytes so written since compaction last freed any
+	noted        allowances // carried and relieved, as the log has them
+	refused      error      // why the disk last failed a write, until it is seen to take them again
+	skipTo       uint32     // the next segment must have a number above this
+	overrunning  bool       // the change under way is compaction's, and may go on in a last segment that is full
+	overran      int64      // bytes that handovers and notes have put past the usual end of the last segment
+	indexFrom    uint32     // the oldest segment in which a saved index may end, or zero if none can have been saved
+	unmeasured   int64      // bytes written since then
+	unsaved      int64      // bytes written since the last checkpoint began
+	backlog      int        // the index's unsaved bytes when a checkpoint last failed
+	layoutDue    bool       // the log's latest layoutRecord is out of date
+	fenceDue     bool       // the medium has failed to keep out older releases
+	emptied      []uint32   // segments that are about to be deleted
+	owed         []record   // that only the index has, and the log must take before any other
 	scratch      []byte
 }
 
@@ -71,6 +72,17 @@ func (w *writer) reserveOf(bodyBytes int64) int64 {
 	return 2 * w.segmentBytes
 }
 
+// certificateReserve leaves to stamps half of the room that block bytes do not get. A stamp cannot wait, and a certificate can.
+func (w *writer) certificateReserve() int64 { return w.reserveFor(nil) + w.segmentBytes/2 }
+
+// HasRoomToSpare reports whether the store has twice the room at which it would be full.
+func (s *Store) HasRoomToSpare() bool {
+	spare, _ := guarded(s, &s.writing, func() (bool, error) { return s.writer.room >= 2*s.writer.leastRoom(), nil })
+	return spare
+}
+
+func (w *writer) leastRoom() int64 { return proof.MaxBlockBytes + bytesReserve*w.segmentBytes }
+
 func (w *writer) overrunBytes(segments int64) int64 {
 	return segments * max(w.segmentBytes, proof.MaxBlockBytes)
 }
@@ -85,7 +97,7 @@ func (w *writer) segmentLimit() int64 {
 
 // hasRoom reports whether a block of the largest size would be taken.
 func (w *writer) hasRoom() bool {
-	return w.refused == nil && w.room >= proof.MaxBlockBytes+bytesReserve*w.segmentBytes
+	return w.refused == nil && w.room >= w.leastRoom()
 }
 
 func (s *Store) diskBytes() int64 { return s.log.Bytes() + s.index.SavedBytes() }
@@ -153,6 +165,7 @@ func (s *Store) carry(f func() error) error {
 	return s.update(func() error {
 		w, before := &s.writer, s.writer.unsaved
 		w.carrying = true
+		defer s.noteAllowances(unnotedBytes)
 		defer func() { w.carrying, w.carried = false, w.carried+w.unsaved-before }()
 		return f()
 	})

@@ -97,7 +97,7 @@ func (s *Store) maintain(now time.Time) error {
 	if err := s.step(s.tendPrunes); err != nil {
 		return err
 	}
-	if err := s.step(s.tidyLost); err != nil {
+	if err := s.step(func() error { s.noteAllowances(0); return s.tidyLost() }); err != nil {
 		return err
 	}
 	if err := s.tendAside(now); err != nil {

@@ -553,6 +553,7 @@ func (s *Store) begin(found findings, furthest uint32) error {
 			return err
 		}
 	}
+	s.loadAllowances()
 	if err := errors.Join(s.measure(), s.index.Err()); err != nil {
 		return err
 	}

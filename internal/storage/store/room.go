@@ -194,6 +194,7 @@ func (s *Store) orToMakeRoom(block proof.BlockID, ch *proof.Change, f func() err
 func (s *Store) relieve(f func() error) error {
 	w, before := &s.writer, s.writer.unsaved
 	w.relieving = true
+	defer s.noteAllowances(unnotedBytes)
 	defer func() { w.relieving, w.relieved = false, w.relieved+w.unsaved-before }()
 	return f()
 }
