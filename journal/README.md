@@ -124,3 +124,4 @@ These were fixed after `df229703`:
 - [store-389](bugs/store-389.md): A record that was mended wrongly kept the store from opening, or was believed
 - [store-390](bugs/store-390.md): After an upgrade, certificates filled stores and stopped stamps
 - [store-391](bugs/store-391.md): Each restart let a full peer pass its limit by another 64 MiB
+- [store-392](bugs/store-392.md): A last holder could not start on a read-only disk

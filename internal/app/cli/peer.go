@@ -178,6 +178,9 @@ func runPeer(ctx context.Context, p *peer.Peer, dir string, leave <-chan os.Sign
 }
 
 func removeIfThere(path string) error {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil // a read-only disk refuses even to remove what is not there
+	}
 	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

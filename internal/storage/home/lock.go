@@ -24,10 +24,16 @@ func Lock(dir string) (io.Closer, error) {
 		return nil, err
 	}
 	f, err := os.OpenFile(lockPath(dir), os.O_RDWR|os.O_CREATE, 0o600)
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	if errors.Is(err, syscall.EROFS) && Holder(dir) == 0 { // a peer can still serve what it has, but can take only a shared lock
+		if existing, failure := os.Open(lockPath(dir)); failure == nil {
+			f, err, lock.Type = existing, nil, syscall.F_RDLCK
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.FcntlFlock(f.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+	if err := syscall.FcntlFlock(f.Fd(), syscall.F_SETLK, &lock); err != nil {
 		f.Close()
 		if pid := Holder(dir); pid != 0 {
 			return nil, fmt.Errorf("%s is %w by process %d", dir, ErrLocked, pid)

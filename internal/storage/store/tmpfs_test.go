@@ -105,3 +105,29 @@ func TestCompactionFreesSpaceOnARealDiskWithNoFreeInodes(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreOnAReadOnlyDiskOpensAndServes(t *testing.T) {
+	onTmpfs(t, 64<<20, func(dir string) {
+		w, r := newWorld(), &rig{t: t, dir: filepath.Join(dir, "store")}
+		r.open()
+		id, c := r.ID(), w.commit("atlas", 1, 5000)
+		check(r.write(c))
+		for _, harm := range []func() error{
+			func() error { return nil },
+			func() error { return os.Truncate(r.segments()[0], 1<<20) }, // the padding that a crash leaves
+			func() error { return os.RemoveAll(filepath.Join(r.dir, "index")) },
+		} {
+			check(errors.Join(r.Close(), harm(), syscall.Mount("none", dir, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, "")))
+			r.open()
+			wantError(t, r.write(w.commit("refused", 1, 10)), syscall.EROFS)
+			_ = r.settle() // it cannot save the index
+			r.mustHave(c)
+			equal(t, "being full and unwritable", r.Full() && r.Health() == store.Unwritable, true)
+			_ = r.Close()
+			check(syscall.Mount("none", dir, "", syscall.MS_REMOUNT, ""))
+			r.open()
+			r.mustHave(c)
+			equal(t, "the id", r.ID(), id)
+		}
+	})
+}

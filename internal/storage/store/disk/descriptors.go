@@ -42,7 +42,7 @@ func (d *descriptors) use(s *segment, f func(*os.File) error) (err error) {
 
 // reopen refuses a file that is not the one that the segment had, and never creates one.
 func (d *descriptors) reopen(s *segment) (*os.File, error) {
-	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
+	file, err := s.openFile()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, seglog.ErrVanished
 	} else if err != nil {

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,8 +36,9 @@ var ErrLocked = errors.New("in use; is another peer running on this folder?")
 
 // A Folder is a store's medium on a real disk.
 type Folder struct {
-	dir  string
-	lock io.Closer
+	dir      string
+	lock     io.Closer
+	readOnly bool // the file system was so when the folder was mounted
 
 	descriptors descriptors
 }
@@ -55,7 +57,9 @@ func (f *Folder) Mount() error {
 		return err
 	}
 	lock, err := vfs.Default.Lock(f.path(lockName))
-	if _, ok := errors.AsType[*fs.PathError](err); ok {
+	if f.readOnly = errors.Is(err, syscall.EROFS); f.readOnly {
+		return nil // it may hold last copies, and nothing will be written that a lock would guard
+	} else if _, ok := errors.AsType[*fs.PathError](err); ok {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w (%w)", ErrLocked, err)
@@ -100,10 +104,10 @@ func (f *Folder) List() ([]string, error) {
 
 // Open opens a file, and creates it durably if it is absent.
 func (f *Folder) Open(name string) (seglog.File, int64, error) {
-	path := f.path(name)
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	s := &segment{path: f.path(name), readOnly: f.readOnly, descriptors: &f.descriptors}
+	file, err := s.openFile()
 	if errors.Is(err, fs.ErrNotExist) {
-		file, err = f.create(path)
+		file, err = f.create(s.path)
 	}
 	if err != nil {
 		return nil, 0, err
@@ -115,7 +119,6 @@ func (f *Folder) Open(name string) (seglog.File, int64, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	s := &segment{path: path, descriptors: &f.descriptors}
 	s.size.Store(info.Size())
 	_, err = f.descriptors.keep(s, file, info)
 	return s, info.Size(), err
@@ -175,7 +178,7 @@ func (f *Folder) OpenTable() (index.Table, error) { return f.openTable(false) }
 func (f *Folder) ReadTable() (index.Table, error) { return f.openTable(true) }
 
 func (f *Folder) openTable(readOnly bool) (index.Table, error) {
-	t := &table{dir: f.path(indexName), files: vfs.Default}
+	t := &table{dir: f.path(indexName), files: vfs.Default, frozen: f.readOnly}
 	if _, err := os.Stat(t.dir); err != nil {
 		return nil, err
 	}
@@ -185,6 +188,9 @@ func (f *Folder) openTable(readOnly bool) (index.Table, error) {
 // NewTable deletes the saved index. The new one takes no room until it is
 // first written, so a store can open on a full disk.
 func (f *Folder) NewTable() (index.Table, error) {
-	t := &table{dir: f.path(indexName), files: vfs.Default}
+	t := &table{dir: f.path(indexName), files: vfs.Default, frozen: f.readOnly}
+	if t.frozen {
+		return t, nil
+	}
 	return t, os.RemoveAll(t.dir)
 }

@@ -101,7 +101,7 @@ func (t *table) open(readOnly bool) error {
 
 func (t *table) hasRoom() bool {
 	u, err := vfs.Default.GetDiskUsage(filepath.Dir(t.dir))
-	return err != nil || u.AvailBytes >= openingBytes
+	return !t.frozen && (err != nil || u.AvailBytes >= openingBytes)
 }
 
 func (t *table) makeWritable() error {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"sync/atomic"
+	"syscall"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
 )
@@ -26,12 +27,20 @@ type segment struct {
 	path     string
 	size     atomic.Int64 // with the padding
 	smallRun int
+	readOnly bool
 
 	descriptors *descriptors
 	file        atomic.Pointer[os.File]     // nil while it has no descriptor
 	opened      atomic.Pointer[fs.FileInfo] // of that descriptor
 	used        atomic.Bool
 	closed      bool // guarded by descriptors.mu
+}
+
+func (s *segment) openFile() (*os.File, error) {
+	if s.readOnly {
+		return os.Open(s.path)
+	}
+	return os.OpenFile(s.path, os.O_RDWR, 0)
 }
 
 func (s *segment) ReadAt(b []byte, offset int64) (n int, err error) {
@@ -51,6 +60,9 @@ func (s *segment) change(f func(*os.File) error) error {
 }
 
 func (s *segment) WriteAt(b []byte, offset int64) (n int, err error) {
+	if s.readOnly {
+		return 0, syscall.EROFS
+	}
 	err = s.change(func(file *os.File) (err error) {
 		n, err = s.writePadded(file, b, offset)
 		return err
@@ -75,6 +87,9 @@ func (s *segment) writePadded(file *os.File, b []byte, offset int64) (int, error
 }
 
 func (s *segment) Truncate(size int64) error {
+	if s.readOnly {
+		return syscall.EROFS
+	}
 	s.size.Store(size)
 	return s.change(func(file *os.File) error { return file.Truncate(size) })
 }

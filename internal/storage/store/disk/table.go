@@ -23,6 +23,8 @@ const batchName = "batch.tmp"
 // own log and memory tables go unused. That makes a full disk an ordinary
 // error, where a memory table that cannot be flushed would block for ever.
 type table struct {
+	frozen bool // its folder is read-only, so all changes stay in memory
+
 	dir       string
 	files     vfs.FS
 	db        atomic.Pointer[pebble.DB] // nil until there is something to save

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 )
 
 const (
@@ -111,7 +113,8 @@ func (r *reader) replay(visit Visitor) error {
 			return r.err
 		case torn:
 			r.size.Store(at.Offset)
-			if err := r.Truncate(int64(at.Offset)); err != nil {
+			// On a read-only disk nothing will be written after it, so the next start finds the same tear.
+			if err := r.Truncate(int64(at.Offset)); err != nil && !errors.Is(err, syscall.EROFS) {
 				return fmt.Errorf("cut off a torn write: %w", err)
 			}
 			return nil
