@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The store keeps the list while it lacks any bytes.
 
-**Cost.** A note of up to 256 contacts, written after a handover that has changed it.
+**Cost.** A note of up to 256 contacts, written and synced after a handover that has changed it.
 
 **Test.** `TestAMemberThatRestartsStillAsksTheFormerHolders` in `internal/protocol/repair`.

@@ -141,7 +141,6 @@ func (m *Member) TakeOver(link rpc.Link, route *wire.Route, past []wire.Route) (
 	defer h.leavePartials()
 	h.lost = slices.DeleteFunc(m.Store.Lost(ch.Prefix), func(ref proof.Ref) bool { return ref.Revision.Term >= ch.Term })
 	h.recall()
-	defer h.remember()
 	if err := h.settleLosses(h.run()); err != nil {
 		return record.TakingOver, err
 	}
@@ -330,6 +329,7 @@ func (h *handover) addTerm(old *wire.Route, hash proof.Hash, inGap bool) {
 // run merges old members until the new term may open, and there is no more to wait for.
 // It gives up after a while, so that the caller can come back with fresher addresses.
 func (h *handover) run() error {
+	defer h.remember()
 	giveUp := h.began.Add(2 * h.genesis.Timing.LeaseWait())
 	for wait := h.resume(); !h.done(); wait = h.resume() {
 		switch ready, closed := h.standing(); {

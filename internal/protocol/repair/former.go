@@ -37,12 +37,12 @@ func (f *formerHolders) load(s *store.Store) {
 	}
 }
 
-// save writes down any news, if the store lacks bytes. It is synced with the first of those that come.
+// save writes down any news, if the store lacks bytes.
 func (f *formerHolders) save(s *store.Store) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.unsaved && s.Usage().Wanted > 0 {
-		f.unsaved = s.SetNote(formerNote, codec.Encode(&f.list)) != nil
+		f.unsaved = s.SetNote(formerNote, codec.Encode(&f.list)) != nil || s.Sync() != nil
 	}
 }
 

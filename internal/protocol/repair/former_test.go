@@ -16,7 +16,6 @@ func TestAMemberThatRestartsStillAsksTheFormerHolders(t *testing.T) {
 		t.Fatal("the handover has brought the bytes")
 	}
 	p.TookOver(&w.route.Charter.Charter, true)
-	must(0, p.store.Sync())
 	p.restart()
 	for _, other := range w.peers[len(old)+1:] {
 		other.dead = true
