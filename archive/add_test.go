@@ -245,7 +245,7 @@ func (c searching) Log(ctx context.Context, name string) ([]*client.Block, error
 }
 
 func (c searching) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
-	if o.IfAbsent || !o.IfRevision.IsZero() {
+	if (o.IfAbsent || !o.IfRevision.IsZero()) && !o.AcrossGap {
 		return nil, errors.Join(client.ErrRefused, client.ErrGap)
 	}
 	return c.memory.Put(ctx, name, data, o)
@@ -255,8 +255,9 @@ func TestFoldersThatAreAddedAcrossAnOpenGapAreListedAndHideNoOthers(t *testing.T
 	a, m := newArchive()
 	add(t, a, t.TempDir(), "before")
 	a.blocks, a.chunks = searching{m}, searching{m}
+	dir := treeOf(t, "page")
 	for _, name := range []string{"during", "during too", "during"} {
-		if f, _ := add(t, a, t.TempDir(), name); f.Unlisted != nil || !f.ListGap {
+		if f, _ := add(t, a, dir, name); f.Unlisted != nil || !f.ListGap {
 			t.Errorf("%s: unlisted %v, gap %v", name, f.Unlisted, f.ListGap)
 		}
 	}
@@ -424,7 +425,7 @@ func TestANameThatOnlyOneMemberHasIsEnteredAgain(t *testing.T) {
 func TestMendingTheListLeavesNoNameThatCanGoMissingInSilence(t *testing.T) {
 	a, m := newArchive()
 	a.blocks, a.chunks = searching{m}, searching{m}
-	add(t, a, t.TempDir(), "during")
+	add(t, a, treeOf(t, "page"), "during")
 	a.blocks, a.chunks = m, m
 	name := m.revisions[supplementName(0)][0].Revision
 	check(t, a.MendList(t.Context()))
@@ -516,7 +517,7 @@ func TestAGapThatHealsLeavesNoMarkOnTheList(t *testing.T) {
 	a, m := newArchive()
 	add(t, a, t.TempDir(), "before")
 	a.blocks, a.chunks = searching{m}, searching{m}
-	add(t, a, t.TempDir(), "during")
+	add(t, a, treeOf(t, "page"), "during")
 	a.blocks, a.chunks = healing{m}, m
 	add(t, a, t.TempDir(), "just as it heals")
 	a.blocks = m

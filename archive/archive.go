@@ -41,6 +41,7 @@ const (
 // A collection is where blocks are kept. A [*client.Client] is one.
 type collection interface {
 	Collection() proof.Key
+	Floor(name string) (proof.Revision, error)
 	Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error)
 	Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error)
 	Log(ctx context.Context, name string) ([]*client.Block, error)

@@ -304,14 +304,24 @@ func (a *Archive) AddedAmong(ctx context.Context, names []string) ([]string, err
 		switch {
 		case len(added) > 0:
 			return added, nil
+		case c.gap && ctx.Err() == nil && a.hasAllThatIsLeft(c):
+			return nil, errors.Join(errListGap, err)
 		case err != nil:
 			return nil, err
-		case !c.unconfirmed && c.gap:
-			return nil, fmt.Errorf("%w: the list of folders may have lost names", client.ErrRefused)
 		case !c.unconfirmed:
 			return nil, nil
 		case attempt == attempts || time.Since(started) >= cmp.Or(a.timeout, client.DefaultTimeout) || !a.pause(ctx, attempt):
 			return nil, fmt.Errorf("%w: the list of folders is unconfirmed", client.ErrRefused)
 		}
 	}
+}
+
+var errListGap = fmt.Errorf("%w: the list of folders may have lost names", client.ErrRefused)
+
+// hasAllThatIsLeft reports whether nothing but gaps casts doubt on c, and none that may yet heal hides a revision which this client has seen.
+func (a *Archive) hasAllThatIsLeft(c catalogue) bool {
+	return !slices.ContainsFunc(slices.Concat(c.volumes, c.supplements), func(p part) bool {
+		seen, err := a.blocks.Floor(p.name)
+		return p.unread || p.unconfirmed && (!p.gap || err != nil || seen.After(p.revision))
+	})
 }

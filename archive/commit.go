@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
@@ -21,6 +20,7 @@ type base struct {
 	parent  proof.Revision  // the newest revision, which may be a tombstone; zero if there is none
 	content proof.Hash      // of that revision
 	unread  []*client.Block // the name's revisions, if none was read
+	gap     bool            // lost terms may have held a newer revision
 }
 
 // follow makes a revision the parent, if it is newer. Why says why its bytes were not read, if they were not.
@@ -47,6 +47,7 @@ func (a *Archive) readBase(ctx context.Context, name string) (b base, _ error) {
 		return err
 	})
 	unsure := err != nil && !answered(err)
+	b.gap = hasGap(read, err)
 	if err == nil {
 		read = a.confirm(ctx, name, read, client.GetOptions{}) // an older one may have another title
 		if err := b.take(name, read); err != nil {
@@ -99,7 +100,13 @@ func (b *base) take(name string, read *client.Block) error {
 
 var errUnread = fmt.Errorf("%w: its bytes could not be read", client.ErrRefused)
 
+// hasGap reports whether lost terms bear on the outcome of a read.
+func hasGap(read *client.Block, err error) bool {
+	return errors.Is(err, client.ErrGap) || err == nil && read.Gap
+}
+
 // checkReplacement refuses a tree that would take the place of something that it is unlikely to be a new version of.
+// A base that is only unconfirmed needs no care, since the commit fails unless it is the newest revision.
 func (a *Archive) checkReplacement(ctx context.Context, name string, b base, tree Counts, lone bool) error {
 	old := b.counts
 	var what string
@@ -107,9 +114,13 @@ func (a *Archive) checkReplacement(ctx context.Context, name string, b base, tre
 	case b.holds.Revision.IsZero():
 	case b.holds.Unknown != nil && tree.Bytes == 0:
 		what = "could not be read, and what is to be added is empty"
+	case b.holds.Unknown != nil && lone:
+		what = "could not be read, and this one file would take the place of all that it has"
 	case b.holds.Unknown != nil:
-		if added, err := a.Added(ctx, name); !added && err == nil {
-			what = "could not be read, and is no folder that was added"
+		if added, err := a.Added(ctx, name); err != nil && !errors.Is(err, errListGap) {
+			return errKindUnknown(name, err)
+		} else if !added {
+			what = "could not be read, and is not in the list of folders"
 		}
 	case !b.holds.IsFolder:
 		what = "is a block, not a folder"
@@ -118,21 +129,40 @@ func (a *Archive) checkReplacement(ctx context.Context, name string, b base, tre
 	case lone && old.Files > 1:
 		what = fmt.Sprintf("has %d files, and this one file would take the place of them all", old.Files)
 	}
-	if what == "" {
-		return nil
+	if what != "" {
+		return fmt.Errorf("%w: revision %v of %q %s", ErrWouldReplace, b.holds.Revision, name, what)
+	} else if b.gap {
+		return a.checkHidden(ctx, name, b.parent, tree.Bytes == 0 || lone)
 	}
-	return fmt.Errorf("%w: revision %v of %q %s", ErrWouldReplace, b.holds.Revision, name, what)
+	return nil
+}
+
+// checkHidden is checkReplacement for what a gap may hide above the revision that is left. A slight tree is empty or one file, and
+// needs the whole list's word that the name has held no folder. Any other tree is how an owner goes on after a loss, so it is refused only over a known block.
+func (a *Archive) checkHidden(ctx context.Context, name string, left proof.Revision, slight bool) error {
+	seen, err := a.blocks.Floor(name)
+	if err != nil || !slight && !seen.After(left) {
+		return err
+	}
+	added, err := a.Added(ctx, name)
+	switch neverAdded := !added && err == nil; {
+	case neverAdded && seen.After(left):
+		return fmt.Errorf("%w: revision %v of %q is missing, and is not in the list of folders; %w", ErrWouldReplace, seen, name, client.ErrGap)
+	case !neverAdded && slight:
+		return fmt.Errorf("%w: what is to be added is empty or only one file, and %q may hold a folder with more; %w", ErrWouldReplace, name, client.ErrGap)
+	}
+	return nil
 }
 
 // commit saves a manifest, on condition that its base is still the newest revision. If a rival has saved the same tree,
 // it returns that one's revision, and gives m its date. Once an attempt may have taken effect, no later failure says that nothing was written.
+//
+// What a gap in the base hides was saved before the Add began, and so is no rival. A gap that has opened since may hide one, and refuses the write.
 func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base) (saved *client.Block, _ error) {
 	var unknown error
 	err := a.persist(ctx, func() (err error) {
-		saved, err = a.put(ctx, a.blocks, name, m.encode(), client.PutOptions{IfRevision: on.holds.Revision, IfAbsent: on.holds.Revision.IsZero()})
-		if errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrGap) {
-			saved, err = a.commitAcrossGap(ctx, name, m.encode(), on.parent)
-		}
+		asRead := client.PutOptions{IfRevision: on.holds.Revision, IfAbsent: on.holds.Revision.IsZero(), AcrossGap: on.gap}
+		saved, err = a.put(ctx, a.blocks, name, m.encode(), asRead)
 		if errors.Is(err, client.ErrUnknown) {
 			unknown = err
 			return err
@@ -189,49 +219,4 @@ func (m *Manifest) adopt(data []byte) bool {
 	}
 	m.Date = other.Date
 	return true
-}
-
-// commitAcrossGap saves a manifest in a cohort that judges no condition, since it is looking for lost terms.
-// It looks for rivals itself, before and after it writes, so of two writers at least one sees the other. The first of them wins.
-func (a *Archive) commitAcrossGap(ctx context.Context, name string, data []byte, parent proof.Revision) (*client.Block, error) {
-	ours := proof.ContentRoot(data)
-	firstRival := func() (*client.Block, error) {
-		history, err := a.log(ctx, a.chunks, name)
-		if errors.Is(err, client.ErrGap) || errors.Is(err, client.ErrAbsent) {
-			err = nil // nothing is left
-		}
-		for _, b := range slices.Backward(history) {
-			if b.Revision.After(parent) {
-				if contentOf(b) == ours {
-					break
-				}
-				return b, nil
-			}
-		}
-		return nil, err
-	}
-	rival, err := firstRival()
-	if err != nil {
-		return nil, err
-	} else if rival != nil {
-		return nil, fmt.Errorf("%w: the block has revision %v; %w", client.ErrConflict, rival.Revision, client.ErrGap)
-	}
-	saved, err := a.put(ctx, a.blocks, name, data, client.PutOptions{})
-	if err != nil {
-		return nil, err
-	}
-	if rival, err = firstRival(); rival == nil && err == nil {
-		return saved, nil
-	}
-	// Our write has ended the gap of this block, so conditions are judged again.
-	if err == nil {
-		rival, err = a.get(ctx, a.chunks, name, client.GetOptions{Revision: rival.Revision})
-	}
-	if err == nil {
-		_, err = a.put(ctx, a.blocks, name, rival.Data, client.PutOptions{IfRevision: saved.Revision})
-	}
-	if err != nil && !errors.Is(err, client.ErrConflict) { // whoever wrote after us does the same
-		return nil, fmt.Errorf("%w: revision %v is saved, but may have covered another writer's: %v", client.ErrUnknown, saved.Revision, err)
-	}
-	return nil, fmt.Errorf("%w: it came before ours, which is kept only in the log, as revision %v; %w", client.ErrConflict, saved.Revision, client.ErrGap)
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
 )
 
 func treeOf(t *testing.T, files ...string) string {
@@ -28,18 +29,34 @@ func expectNewestHas(t *testing.T, m *memory, path string) {
 	}
 }
 
-// inGap is a collection that judges no condition on the name "tree" until that has been written, as across an open gap.
+// inGap is a collection in which the name "tree" has an open gap, until it is written.
 type inGap struct {
 	*memory
 	revisions int    // that the name had when the gap opened
-	before    func() // runs before each write of it that has no condition
+	before    func() // if set, runs before each write of it that is not refused
+}
+
+func (c inGap) hides(ctx context.Context, name string) bool {
+	history, _ := c.Log(ctx, name)
+	return name == "tree" && len(history) == c.revisions
+}
+
+func (c inGap) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	b, err := c.memory.Get(ctx, name, o)
+	if !c.hides(ctx, name) {
+		return b, err
+	} else if err != nil || o.Strict {
+		return nil, errors.Join(client.ErrRefused, client.ErrGap)
+	}
+	b.Fresh, b.Gap = false, true
+	return b, nil
 }
 
 func (c inGap) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
-	if history, _ := c.Log(ctx, name); name == "tree" && !o.IfAbsent && o.IfRevision.IsZero() {
-		c.before()
-	} else if name == "tree" && len(history) == c.revisions {
+	if c.hides(ctx, name) && (o.IfAbsent || !o.IfRevision.IsZero()) && !o.AcrossGap {
 		return nil, errors.Join(client.ErrRefused, client.ErrGap)
+	} else if name == "tree" && c.before != nil {
+		c.before()
 	}
 	return c.memory.Put(ctx, name, data, o)
 }
@@ -52,20 +69,96 @@ func TestARivalDuringAnAddIsAConflictAndStays(t *testing.T) {
 			if earlier > 0 {
 				add(t, a, treeOf(t, "old"), "tree")
 			}
-			rival := sync.OnceFunc(func() { add(t, other, treeOf(t, "theirs"), "tree") })
+			rival := sync.OnceFunc(func() {
+				add(t, other, treeOf(t, "their draft"), "tree")
+				add(t, other, treeOf(t, "theirs"), "tree")
+			})
 			o := AddOptions{Added: func(Entry) { rival() }}
 			switch when {
 			case "during the upload in a gap":
-				a.blocks = inGap{m, earlier + 1, func() {}}
+				a.blocks = inGap{m, earlier, nil}
 			case "just before the write in a gap":
 				a.blocks, o.Added = inGap{m, earlier, rival}, nil
 			}
-			if _, err := a.Add(t.Context(), treeOf(t, "ours"), "tree", o); !errors.Is(err, client.ErrConflict) {
-				t.Errorf("a rival %s, after %d revisions, gives %v", when, earlier, err)
+			if _, err := a.Add(t.Context(), treeOf(t, "ours"), "tree", o); !errors.Is(err, client.ErrConflict) || len(m.revisions["tree"]) != earlier+2 {
+				t.Errorf("two rivals %s, after %d revisions, give %v and leave %d", when, earlier, err, len(m.revisions["tree"]))
 			}
 			expectNewestHas(t, m, "theirs")
 			add(t, a, treeOf(t, "ours"), "tree")
 			expectNewestHas(t, m, "ours")
+		}
+	}
+}
+
+func TestAGapThatOpensDuringAnAddHidesNoRival(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, treeOf(t, "old"), "tree")
+	a.blocks = inGap{m, 0, nil}
+	hiddenRival := func(Entry) {
+		add(t, &Archive{blocks: m, chunks: m}, treeOf(t, "theirs"), "tree")
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.revisions["tree"] = nil
+	}
+	if _, err := a.Add(t.Context(), treeOf(t, "ours"), "tree", AddOptions{Added: hiddenRival}); !errors.Is(err, client.ErrRefused) || len(m.revisions["tree"]) > 0 {
+		t.Errorf("the second add from one revision gives %v", err)
+	}
+	add(t, a, treeOf(t, "ours"), "tree")
+}
+
+func TestWhatAGapHidesIsNotReplacedUnasked(t *testing.T) {
+	full, empty := treeOf(t, "a", "b"), t.TempDir()
+	for what, c := range map[string]struct {
+		hidden, path   string // a put has no path
+		seen, listLost bool
+		want           error
+	}{
+		"an empty tree over a folder":           {hidden: "folder", path: empty, want: ErrWouldReplace},
+		"an empty tree, with the list lost too": {hidden: "folder", path: empty, listLost: true, want: ErrWouldReplace},
+		"a lone file over a folder":             {hidden: "folder", path: full + "/a", want: ErrWouldReplace},
+		"a block over a folder":                 {hidden: "folder", want: ErrWouldReplace},
+		"a block, with the list lost too":       {hidden: "folder", seen: true, listLost: true, want: client.ErrRefused},
+		"a folder over a block":                 {hidden: "block", path: full, seen: true, want: ErrWouldReplace},
+		"the folder again":                      {hidden: "folder", path: full, seen: true},
+		"the folder again, with the list lost":  {hidden: "folder", path: full, seen: true, listLost: true},
+		"the block again":                       {hidden: "block", seen: true},
+		"the block again, with the list lost":   {hidden: "block", seen: true, listLost: true},
+		"a lone file under a new name":          {path: full + "/a"},
+	} {
+		a, m := newArchive()
+		a.timeout /= 100
+		switch c.hidden {
+		case "folder":
+			add(t, a, full, "tree")
+		case "block":
+			m.save("tree", "a block", 1)
+		}
+		m.floors = make(map[string]proof.Revision)
+		for name, history := range m.revisions {
+			if c.seen {
+				m.floors[name] = history[0].Revision
+			}
+		}
+		delete(m.revisions, "tree")
+		a.blocks = troubled{collection: inGap{m, 0, nil}, get: func(name string) error {
+			if c.listLost && IsPartOfList(name) {
+				return errors.Join(client.ErrRefused, client.ErrGap)
+			}
+			return nil
+		}}
+		a.chunks = a.blocks
+		var err error
+		if c.path == "" {
+			_, _, err = a.PutBlock(t.Context(), "tree", func() (*client.Block, error) { return m.save("tree", "another", 2) })
+		} else {
+			_, err = a.Add(t.Context(), c.path, "tree", AddOptions{})
+		}
+		if !errors.Is(err, c.want) || (len(m.revisions["tree"]) > 0) != (err == nil) {
+			t.Errorf("%s gives %v, want %v", what, err, c.want)
+		}
+		if c.path != "" {
+			_, err = a.Add(t.Context(), c.path, "tree", AddOptions{Replace: true})
+			check(t, err)
 		}
 	}
 }
@@ -128,6 +221,7 @@ func TestWhatWouldHideAFolderOrABlockIsRefused(t *testing.T) {
 		"a folder over an unreadable block":    {block: true, rotten: true, path: full},
 		"an empty folder":                      {path: t.TempDir()},
 		"an empty folder over a lost manifest": {rotten: true, path: t.TempDir()},
+		"a lone file over a lost manifest":     {rotten: true, path: full + "/a"},
 		"only folders":                         {path: mountPoint},
 		"only an empty file":                   {path: marked},
 		"a lone file":                          {path: full + "/a"},
@@ -179,8 +273,10 @@ func TestABlockThatAnAddHasNotSeenIsNotReplaced(t *testing.T) {
 func TestABlockIsStillPutWhereItsNameCannotBeReadPlainly(t *testing.T) {
 	refusals := func(times int, err error) func(*memory) collection {
 		return func(m *memory) collection {
-			return troubled{collection: m, get: func(string) error {
-				if times--; times < 0 {
+			return troubled{collection: m, get: func(name string) error {
+				if name != "tree" && !errors.Is(err, client.ErrGap) {
+					return nil
+				} else if times--; times < 0 {
 					return nil
 				}
 				return err
@@ -188,12 +284,12 @@ func TestABlockIsStillPutWhereItsNameCannotBeReadPlainly(t *testing.T) {
 		}
 	}
 	for state, reads := range map[string]func(*memory) collection{
-		"an open gap":               refusals(100, errors.Join(client.ErrRefused, client.ErrGap)),
-		"a gap that is written off": refusals(100, errors.Join(client.ErrAbsent, client.ErrGap)),
-		"an unconfirmed tombstone":  refusals(100, errors.Join(client.ErrRefused, client.ErrDeleted)),
-		"a short outage":            refusals(5, client.ErrRefused),
-		"lost bytes":                func(m *memory) collection { return rotten{m, m.revisions["tree"][0].Revision} },
-		"no confirmation":           func(m *memory) collection { return hasty{m, 0} },
+		"an open gap":                                 refusals(100, errors.Join(client.ErrRefused, client.ErrGap)),
+		"a gap that is written off":                   refusals(100, errors.Join(client.ErrAbsent, client.ErrGap)),
+		"a tombstone that is unconfirmed for a while": refusals(5, errors.Join(client.ErrRefused, client.ErrDeleted)),
+		"a short outage":                              refusals(5, client.ErrRefused),
+		"lost bytes":                                  func(m *memory) collection { return rotten{m, m.revisions["tree"][0].Revision} },
+		"no confirmation":                             func(m *memory) collection { return hasty{m, 0} },
 	} {
 		a, m := newArchive()
 		m.save("tree", "a block", 1)
@@ -205,6 +301,16 @@ func TestABlockIsStillPutWhereItsNameCannotBeReadPlainly(t *testing.T) {
 	}
 }
 
+// loneMember is a hasty collection whose other members never answer.
+type loneMember struct{ hasty }
+
+func (c loneMember) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	if o.Strict {
+		return nil, client.ErrRefused
+	}
+	return c.hasty.Get(ctx, name, o)
+}
+
 func TestABlockIsNotPutOverAFolder(t *testing.T) {
 	a, m := newArchive()
 	put := func(name string) error {
@@ -212,13 +318,20 @@ func TestABlockIsNotPutOverAFolder(t *testing.T) {
 		return err
 	}
 	check(t, errors.Join(put("block"), put("block")))
-	f, _ := add(t, a, treeOf(t, "a"), "tree")
+	check(t, put("tree"))
+	f, err := a.Add(t.Context(), treeOf(t, "a"), "tree", AddOptions{Replace: true})
+	check(t, err)
+	a.timeout /= 10
 	for want, reads := range map[error][]collection{
-		ErrWouldReplace:   {m, rotten{m, f.Block.Revision}},
-		client.ErrRefused: {troubled{collection: m, get: func(string) error { return client.ErrRefused }}},
+		ErrWouldReplace: {m, rotten{m, f.Block.Revision}},
+		client.ErrRefused: {
+			troubled{collection: m, get: func(string) error { return client.ErrRefused }},
+			troubled{collection: m, get: func(string) error { return errors.Join(client.ErrRefused, client.ErrDeleted) }},
+			loneMember{hasty{m, 1}},
+		},
 	} {
 		for _, a.chunks = range reads {
-			if err := put("tree"); !errors.Is(err, want) || len(m.revisions["tree"]) > 1 {
+			if err := put("tree"); !errors.Is(err, want) || len(m.revisions["tree"]) > 2 {
 				t.Errorf("with %T it gives %v, want %v", a.chunks, err, want)
 			}
 		}

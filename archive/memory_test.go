@@ -18,6 +18,7 @@ type memory struct {
 
 	mu              sync.Mutex
 	revisions       map[string][]client.Block // newest first
+	floors          map[string]proof.Revision // only those that a test has set
 	puts            int
 	stored, fetched int               // bytes
 	failPut         func(n int) error // asked before the n'th put, if set
@@ -30,6 +31,8 @@ func newArchive() (*Archive, *memory) {
 }
 
 func (m *memory) Collection() proof.Key { return proof.Key{} }
+
+func (m *memory) Floor(name string) (proof.Revision, error) { return m.floors[name], nil }
 
 // lose removes a chunk under all of its names.
 func (m *memory) lose(b blob) {

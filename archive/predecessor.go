@@ -21,7 +21,7 @@ type Predecessor struct {
 }
 
 // PutBlock runs write, which saves one revision under name, unless the name holds a folder: that is [ErrWouldReplace].
-// It returns what the write has replaced, which can still be a folder if the cohort could not confirm what it had.
+// It returns what the write has replaced.
 func (a *Archive) PutBlock(ctx context.Context, name string, write func() (*client.Block, error)) (*client.Block, Predecessor, error) {
 	old, sure, err := a.CheckNoFolder(ctx, name)
 	if err != nil {
@@ -34,35 +34,45 @@ func (a *Archive) PutBlock(ctx context.Context, name string, write func() (*clie
 	return saved, old, err
 }
 
-// CheckNoFolder returns what a name holds and whether its cohort confirms that, or [ErrWouldReplace] if it is a folder.
-// It takes one round trip, unless the member that is asked for the bytes of a small block fails to send them.
+// CheckNoFolder returns what a name holds and whether that is sure, or [ErrWouldReplace] if it is a folder.
+// If the newest revision cannot be read, or a gap may hide it, the list of folders decides. With no confirmed answer the error is [client.ErrRefused].
+// It usually takes one round trip.
 func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecessor, sure bool, _ error) {
 	// It goes without floors, since writing a block again is the way on for a client whose floor is above what is left.
 	seen, err := a.peek(ctx, name)
-	if err == nil && !confirmed(seen) && !seen.Gap {
-		if newest, err := a.get(ctx, a.chunks, name, client.GetOptions{NoBytes: true, Strict: true}); err == nil {
-			seen = newest
-		}
-	}
+	gap := hasGap(seen, err)
 	switch {
-	case errors.Is(err, client.ErrAbsent), errors.Is(err, client.ErrGap), errors.Is(err, client.ErrDeleted):
-		return old, errors.Is(err, client.ErrAbsent), nil
+	case err == nil:
+		old = a.identify(ctx, name, seen)
+	case gap, errors.Is(err, client.ErrAbsent):
 	case errors.Is(err, client.ErrRefused):
-		return old, false, fmt.Errorf("nothing was written, since it is not known whether %q holds a folder: %w", name, err)
-	case err != nil:
+		return old, false, errKindUnknown(name, err)
+	default:
 		return old, false, err
 	}
-	if old = a.identify(ctx, name, seen); old.IsFolder {
+	if old.IsFolder {
 		return old, false, fmt.Errorf("%w: revision %v of %q is a folder, not a block", ErrWouldReplace, old.Revision, name)
-	} else if old.Unknown != nil {
-		if added, _ := a.Added(ctx, name); added {
-			return old, false, fmt.Errorf("%w: a folder was added as %q, and revision %v could not be read", ErrWouldReplace, name, old.Revision)
-		}
+	} else if old.Unknown == nil && !gap {
+		return old, true, nil
 	}
-	return old, confirmed(seen), nil
+	switch added, doubt := a.Added(ctx, name); {
+	case added && old.Unknown != nil:
+		return old, false, fmt.Errorf("%w: a folder was added as %q, and revision %v could not be read", ErrWouldReplace, name, old.Revision)
+	case added:
+		return old, false, fmt.Errorf("%w: a folder was added as %q, and may be its newest revision; %w", ErrWouldReplace, name, client.ErrGap)
+	case errors.Is(doubt, errListGap) && old.Unknown != nil:
+		return old, false, fmt.Errorf("%w: revision %v of %q could not be read, and may be a folder that the list has lost", ErrWouldReplace, old.Revision, name)
+	case doubt != nil && !errors.Is(doubt, errListGap): // where every cohort has a gap, plain writes must still be saved
+		return old, false, errKindUnknown(name, doubt)
+	}
+	return old, errors.Is(err, client.ErrAbsent) || err == nil && confirmed(seen), nil
 }
 
-// peek reads a block's newest proof, and its bytes if it may be a manifest. A read gives up
+func errKindUnknown(name string, why error) error {
+	return fmt.Errorf("nothing was written, since it is not known whether %q holds a folder: %w", name, why)
+}
+
+// peek reads a block's newest proof, and its bytes if it may be a manifest. Its answer is confirmed, or has a gap. A read gives up
 // on a cohort that is short of members sooner than a write does, so it tries for as long as a write would.
 func (a *Archive) peek(ctx context.Context, name string) (*client.Block, error) {
 	started := time.Now()
@@ -70,7 +80,11 @@ func (a *Archive) peek(ctx context.Context, name string) (*client.Block, error) 
 	defer cancel()
 	for {
 		b, err := a.chunks.Get(ctx, name, client.GetOptions{NoBytes: true, PeekBytes: maxManifestBytes})
-		hopeless := errors.Is(err, client.ErrGap) || errors.Is(err, client.ErrDeleted) || errors.Is(err, wire.ErrBusy)
+		unconfirmed := err == nil && !confirmed(b) || errors.Is(err, client.ErrDeleted) && errors.Is(err, client.ErrRefused)
+		if unconfirmed && !hasGap(b, err) {
+			b, err = a.chunks.Get(ctx, name, client.GetOptions{NoBytes: true, Strict: true})
+		}
+		hopeless := errors.Is(err, client.ErrGap) || errors.Is(err, wire.ErrBusy)
 		if !errors.Is(err, client.ErrRefused) || hopeless || !a.pause(ctx, 1) || time.Since(started) >= cmp.Or(a.timeout, client.DefaultTimeout) {
 			return b, err
 		}

@@ -168,6 +168,12 @@ func (c *Client) WithoutFloors() *Client {
 	return &other
 }
 
+// Floor returns the newest revision of a block that c has returned or saved, which is zero if there is none.
+func (c *Client) Floor(name string) (proof.Revision, error) {
+	_, floor, err := c.resolve(name)
+	return floor, err
+}
+
 type noFloors struct{}
 
 func (noFloors) Get(proof.BlockID) (proof.Revision, error) { return proof.Revision{}, nil }

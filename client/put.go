@@ -24,6 +24,11 @@ type PutOptions struct {
 	IfRevision proof.Revision // only if this is the newest revision
 	IfAbsent   bool           // only if the block has no revision, or is deleted
 
+	// AcrossGap has the condition judged by what a gap has left, as after a write-off, and not refused. Of the writes that
+	// race in the gap at most one then succeeds, but it may cover a revision that the gap hides. It is off for that reason.
+	// Set it only where a plain write would otherwise be made. See journal/replacing.md.
+	AcrossGap bool
+
 	ifUnwritten bool // with IfAbsent, not if it is deleted
 
 	// Progress, if set, is told about how many more bytes of the data have reached
@@ -130,7 +135,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if err != nil {
 		return nil, err
 	}
-	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.ifUnwritten}
+	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.ifUnwritten, AcrossGap: o.AcrossGap}
 	switch {
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)

@@ -173,8 +173,35 @@ func TestAPeekBringsASmallBlockWithItsProof(t *testing.T) {
 }
 
 func TestOfWritersWhoAddAtOnceOnlyOneSucceeds(t *testing.T) {
-	n := start(t, plan(7))
-	for round := range 3 {
+	raceAdds(t, start(t, plan(7)), "maps", "maps", "maps")
+}
+
+func TestOfWritersWhoAddAtOnceInAGapOnlyOneWrites(t *testing.T) {
+	slow.Test(t)
+	p := plan(10)
+	p.Timing.WriteOff = never
+	n := start(t, p)
+	base, err := archive.New(n.NewClient(), 0).Add(t.Context(), t.TempDir(), "maps", archive.AddOptions{})
+	n.Must(err)
+	n.awaitCopies(base.Block.Proof)
+	dead := n.Members("maps")[:3]
+	n.kill(dead...)
+	n.awaitUnseated("maps", dead...)
+	n.awaitStatus("that every cohort has a term again", func(s *client.Status) bool { return s.InHandover == 0 && s.Silent == 3 })
+
+	raceAdds(t, n, "maps")
+	history, err := n.NewClient().AllowCaveats().Log(t.Context(), "maps")
+	n.Must(err)
+	for _, b := range history {
+		if b.Revision != base.Block.Revision && b.Proof.Proposal.Content != history[0].Proof.Proposal.Content || !b.ListGap {
+			t.Errorf("revision %v is a loser's, or the gap is %v", b.Revision, b.ListGap)
+		}
+	}
+}
+
+// raceAdds has three writers add different trees from one revision of each name in turn, and wants one of them to win.
+func raceAdds(t *testing.T, n *network, names ...string) {
+	for round, name := range names {
 		var reading, adding sync.WaitGroup
 		outcomes := make([]error, 3)
 		reading.Add(len(outcomes))
@@ -182,12 +209,12 @@ func TestOfWritersWhoAddAtOnceOnlyOneSucceeds(t *testing.T) {
 			dir, a := t.TempDir(), archive.New(n.NewClient(), 0)
 			n.Must(os.WriteFile(filepath.Join(dir, fmt.Sprint(round, "-", i)), []byte("text"), 0o644))
 			adding.Go(func() {
-				_, outcomes[i] = a.Add(t.Context(), dir, "maps", archive.AddOptions{Added: func(archive.Entry) { reading.Done(); reading.Wait() }})
+				_, outcomes[i] = a.Add(t.Context(), dir, name, archive.AddOptions{Added: func(archive.Entry) { reading.Done(); reading.Wait() }})
 			})
 		}
 		adding.Wait()
 		winner := slices.Index(outcomes, nil)
-		newest, err := archive.New(n.NewClient(), 0).Open(t.Context(), "maps", client.GetOptions{Strict: true})
+		newest, err := archive.New(n.NewClient(), 0).Open(t.Context(), name, client.GetOptions{Strict: true})
 		n.Must(err)
 		if _, err := newest.Lookup(t.Context(), fmt.Sprint(round, "-", winner)); err != nil {
 			t.Errorf("the adds gave %v, and the winner's file gives %v", outcomes, err)

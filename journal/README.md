@@ -125,3 +125,5 @@ These were fixed after `df229703`:
 - [store-390](bugs/store-390.md): After an upgrade, certificates filled stores and stopped stamps
 - [store-391](bugs/store-391.md): Each restart let a full peer pass its limit by another 64 MiB
 - [store-392](bugs/store-392.md): A last holder could not start on a read-only disk
+- [archive-300](bugs/archive-300.md): In a gap, a losing `add` undid saved revisions, and two could both succeed
+- [archive-301](bugs/archive-301.md): A folder was replaced without `--replace` on an answer that showed nothing

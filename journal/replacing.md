@@ -19,7 +19,7 @@ The last gave a warning, afterwards. The older revision was still there, but rea
 
 The command and the gateway pay that. `Client.Put` knows nothing of folders, and is as it was.
 At first a small block took a second read, for its bytes. Now the read asks for them with the proof if the block could be a manifest, and the gateway makes it while a large body arrives.
-A read gives up on a short cohort sooner than a write, so this one is repeated for as long as a write would wait. It goes without floors, and a gap or lost bytes do not stop the write.
+A read gives up on a short cohort sooner than a write, so this one is repeated for as long as a write would wait. It goes without floors. After a gap or lost bytes it reads the list of folders too.
 
 | | `7df0df12` | with the checks |
 |---|---|---|
@@ -35,7 +35,23 @@ So they show only that the cost is about a sixth under load. On a distant networ
 ## `add` during a gap
 
 A cohort that looks for lost terms refuses conditional writes, for up to a week. To fail would stop every nightly `add` to its names, and to drop the condition would bring the fault back.
-So `add` writes without one, and reads the log before and after. Each writer reads after its own write is saved, so the later of two sees the earlier, and writes that one's manifest back.
+`add` once wrote without one, read the log before and after, and wrote an earlier rival's manifest back. That protocol of its own gave [four wrong answers](bugs/archive-300.md), and is gone.
+
+| option | why, or why not |
+|---|---|
+| Mend the writing back | A loser has still written, and if it stops there its tree stays the newest. |
+| Refuse until the gap ends | No folder in that cohort could be added for up to a week, just when its owner wants to add it again. |
+| First end the gap with a plain write of the same manifest | That write can itself cover a rival. |
+| **Have the condition judged by what is left** | Chosen. It is the rule that holds after a write-off. Only the client refused it before, so no message changes. |
+
+`add` asks for that (`PutOptions.AcrossGap`) only if its first read showed the gap. Whatever that gap hides was saved before the `add` began, and so is no rival. If it returns, members report a clash.
+A rival can be missed only if every copy of its revision goes missing during the `add`, in a second gap or in one that is written off before the `add` ends.
+
+## What a gap hides
+
+A name is entered in the list of folders before its manifest is written, and the list is usually in other cohorts. So where a gap bears on a name, the list says whether it may hold a folder.
+If the list has a gap too, an empty tree or a lone file is refused. A `put` goes by what is left of the list, unless the home's floor shows that an open gap hides some of it.
+To refuse every such `put` would stop all plain writes in a small network that has lost three peers, against P32.
 
 ## What is left
 

@@ -28,6 +28,7 @@ type Write struct {
 	Change      proof.Change
 	Bytes       []byte
 	IfUnwritten bool
+	AcrossGap   bool // a condition is judged by what a gap has left, even before the write-off
 
 	Floor proof.Revision // a condition is not judged by anything older, except across a gap
 
