@@ -10,6 +10,7 @@ import (
 	"math/bits"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -29,6 +30,7 @@ import (
 type RestoreOptions struct {
 	// Path restores only this file, link or folder, in its usual place below the target.
 	// The folders that lead to it keep their permissions, and nothing in their place is replaced.
+	// One that leads to the top of the folder, or above it, is [client.ErrBadInput].
 	Path     string
 	Progress *Progress
 }
@@ -47,6 +49,9 @@ type RestoreOptions struct {
 // A link, a name, or a large file that the disk cannot hold is named and left out too. A folder that is left out is named
 // for all that is in it, which is counted, and is put nowhere else.
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
+	if below := path.Clean("./" + o.Path); o.Path != "" && (below == "." || !filepath.IsLocal(below)) {
+		return fmt.Errorf("%w: the path %q leads to nothing inside the folder; to restore all of it, give no path", client.ErrBadInput, o.Path)
+	}
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
 	if err != nil {
 		return err
@@ -74,6 +79,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 
 var (
 	errInTheWay = errors.New("something of another kind has that name; move it away")
+	errKey      = fmt.Errorf("it is a secret key, and is never replaced: %w", errInTheWay)
 	errUnfit    = errors.New("this disk cannot hold a link, such a name, or so large a file; use another disk")
 	errTwin     = errors.New("the folder has that name in another case or spelling too, and this disk may not tell the two apart; use another disk, or restore this path alone into another folder")
 )
@@ -92,7 +98,7 @@ type restorer struct {
 
 	probed, normalizing bool // whether the disk has been asked if it ignores how accents are written, and what it said
 
-	naming sync.Mutex // held by unlessAlias
+	naming sync.Mutex // held by unlessProtected
 
 	mu          sync.Mutex
 	missed      []error
@@ -443,7 +449,7 @@ func (r *restorer) networkGone() bool {
 // dir restores a folder, but nothing in it. A file or link in its place is removed, not followed.
 func (r *restorer) dir(e Entry) error {
 	if info, err := r.root.Lstat(e.Path); err == nil && !info.IsDir() {
-		if err := r.unlessAlias(e.Path, func() error { return r.root.Remove(e.Path) }); err != nil {
+		if err := r.unlessProtected(e.Path, func() error { return r.root.Remove(e.Path) }); err != nil {
 			return fmt.Errorf("restore %q: %w", e.Path, err)
 		}
 	}
@@ -479,7 +485,7 @@ func (r *restorer) enter(e Entry) error {
 }
 
 func (r *restorer) makeDir(e Entry) error {
-	err := r.unlessAlias(e.Path, func() error { return r.root.Mkdir(e.Path, e.Perm.Perm()|0o700) })
+	err := r.unlessProtected(e.Path, func() error { return r.root.Mkdir(e.Path, e.Perm.Perm()|0o700) })
 	if !errors.Is(err, fs.ErrExist) {
 		if unfit := unfitIf(err, nameRefusals...); errors.Is(unfit, errUnfit) && r.takesDraft(e.Path) {
 			return unfit
@@ -516,7 +522,7 @@ func (r *restorer) sweep(dir string) {
 // install moves a draft to its real name, unless making it has failed.
 func (r *restorer) install(draft, name string, err error) error {
 	if err == nil {
-		if err = r.unlessAlias(name, func() error { return r.root.Rename(draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
+		if err = r.unlessProtected(name, func() error { return r.root.Rename(draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
 			err = errInTheWay // a folder, which may hold things that we do not have
 		} else if err != nil && r.has(draft) { // or else somebody has removed it, which is not the disk's doing
 			err = unfitIf(err, nameRefusals...)
@@ -534,14 +540,29 @@ func (r *restorer) has(name string) bool {
 	return err == nil
 }
 
-// unlessAlias makes a change to a name, unless that is the short alias of another. No other entry can get that alias meanwhile.
-func (r *restorer) unlessAlias(name string, change func() error) error {
+// unlessProtected makes a change to a name, unless that is the short alias of another, or holds a secret key. No other entry can get that alias meanwhile.
+func (r *restorer) unlessProtected(name string, change func() error) error {
+	if r.holdsKey(name) {
+		return errKey
+	}
 	r.naming.Lock()
 	defer r.naming.Unlock()
 	if isAlias(r.root, name) {
 		return fmt.Errorf("%q is this disk's short name for something else: %w", name, errTwin)
 	}
 	return change()
+}
+
+func (r *restorer) holdsKey(name string) bool {
+	if info, err := r.root.Lstat(name); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, _, err := openFile(r.root, name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return refuseKey(file, name) != nil
 }
 
 // nameRefusals are the ways in which disks refuse a name. The last is that of exFAT under FUSE.

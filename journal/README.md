@@ -127,3 +127,5 @@ These were fixed after `df229703`:
 - [store-392](bugs/store-392.md): A last holder could not start on a read-only disk
 - [archive-300](bugs/archive-300.md): In a gap, a losing `add` undid saved revisions, and two could both succeed
 - [archive-301](bugs/archive-301.md): A folder was replaced without `--replace` on an answer that showed nothing
+- [archive-302](bugs/archive-302.md): A slip in a path destroyed local files
+- [archive-303](bugs/archive-303.md): A home that was not mounted read as an empty collection

@@ -97,7 +97,11 @@ func restoreStaysInItsFolder(s script) {
 	for _, path := range []string{"", "maps", "maps/north", "page", "note1", "../page", "/page", "maps/link", "maps/link/x"} {
 		target := s.TempDir()
 		s.exits(done, "restore", "trap", target, "--revision", links)
-		r := lanternpost(s.home, nil, "restore", "trap", target, "--path", path)
+		args := []string{"restore", "trap", target}
+		if path != "" {
+			args = append(args, "--path", path)
+		}
+		r := lanternpost(s.home, nil, args...)
 		if left := editionIn(outside); left != "bystander 0" || r.code == done && path == "" && editionIn(target) != "trap 1" {
 			s.Fatalf("restoring %q over links left %s outside, and %s inside: %v", path, left, editionIn(target), r)
 		}

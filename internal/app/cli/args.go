@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
+	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/proof"
@@ -122,10 +123,20 @@ func multiaddrs(addrs []string) ([]string, error) {
 
 // openInput opens a file, or stdin for "-".
 func openInput(path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(os.Stdin), nil
+	if path != "-" {
+		return os.Open(path)
+	} else if stdinWasClosed() {
+		return nil, badInput("standard input is closed; if you mean no bytes, name %s as the file", os.DevNull)
 	}
-	return os.Open(path)
+	return io.NopCloser(os.Stdin), nil
+}
+
+// stdinWasClosed knows the stand-in that Go's runtime opens, which is the null device, open for writing too. A shell opens it only for reading.
+func stdinWasClosed() bool {
+	stdin, _ := os.Stdin.Stat()
+	null, _ := os.Stat(os.DevNull)
+	flags, err := unix.FcntlInt(uintptr(unix.Stdin), unix.F_GETFL, 0)
+	return err == nil && flags&unix.O_ACCMODE == unix.O_RDWR && os.SameFile(stdin, null)
 }
 
 // readAtMost stops one byte past limit, which is enough to tell that there is too much.

@@ -38,7 +38,7 @@ type proofFlag struct {
 	// Proof keeps the revision's proof, which can then be verified offline. The gain was not measured. It is off because it needs a
 	// file to write. Give it when you must be able to show later what was saved. See journal/proof-format.md, which covers the
 	// proof and not this flag.
-	Proof string `placeholder:"OUT" help:"Write the revision's proof to this file."`
+	Proof string `path:"out" placeholder:"OUT" help:"Write the revision's proof to this file."`
 }
 
 func (f proofFlag) export(b *client.Block) error {
@@ -58,7 +58,7 @@ func (f proofFlag) export(b *client.Block) error {
 
 type putCommand struct {
 	Name string `arg:"" help:"The block's name."`
-	File string `arg:"" help:"The file with its bytes, or - for stdin."`
+	File string `arg:"" path:"in" help:"The file with its bytes, or - for stdin."`
 	// IfRevision and IfAbsent keep a write from replacing a revision that the writer has not seen. [client.PutOptions] says why
 	// they are off and when to give them. The gain was not measured. See journal/gaps.md and journal/revocation.md.
 	IfRevision revision `xor:"condition" placeholder:"R" help:"Only if this is still the newest revision."`
@@ -107,7 +107,7 @@ func (cmd *putCommand) Run(g *globals) error {
 
 type getCommand struct {
 	Name     string   `arg:"" help:"The block's name."`
-	Output   string   `short:"o" default:"-" placeholder:"FILE" help:"Write the bytes here instead of to stdout."`
+	Output   string   `short:"o" path:"out" default:"-" placeholder:"FILE" help:"Write the bytes here instead of to stdout."`
 	Revision revision `placeholder:"R" help:"Read this revision instead of the newest."`
 	// Strict makes sure that exit code 0 means the newest revision. That gain was not measured. It is off because it refuses reads
 	// that could be answered with a warning, such as those of a block with a gap. Give it when an old revision is worse than none.

@@ -119,6 +119,10 @@ func Main() int {
 	for _, flag := range ignoredFlags(command) {
 		warn("--%s has no effect on this command", flag)
 	}
+	if err := g.checkPaths(command); err != nil {
+		warn("%v", err)
+		return exitUsage
+	}
 	if err = command.Run(&g.globals); err == nil || exitCode(err) == exitCaveat {
 		err = cmp.Or(syncIfFile(os.Stdout), err)
 	}

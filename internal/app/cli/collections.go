@@ -21,7 +21,7 @@ func (g *globals) asOwner(ctx context.Context, f func(context.Context, *client.N
 	if g.Collection != nil && *g.Collection != owner.Key() {
 		return fmt.Errorf("%w: only a collection's owner may do that", client.ErrForbidden)
 	}
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error { return f(ctx, c.Network(), owner) })
+	return g.callNetwork(ctx, func(ctx context.Context, c *client.Client) error { return f(ctx, c.Network(), owner) })
 }
 
 type registerCommand struct {
@@ -36,6 +36,9 @@ func (cmd *registerCommand) Run(ctx context.Context, g *globals) error {
 		used, err := n.Redeem(ctx, owner, cmd.Invitation)
 		if err != nil {
 			return err
+		}
+		if dir, err := g.homeDir(n.Genesis()); err == nil {
+			home.NoteRegistered(dir)
 		}
 		result := map[string]any{"collection": owner.Key(), "invitation_used": used}
 		if !used {

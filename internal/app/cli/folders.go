@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -158,11 +156,11 @@ func (v versionFlag) limit(folder *archive.Folder) error {
 }
 
 type addCommand struct {
-	Path string `arg:"" name:"dir" help:"The folder or file to store."`
+	Path string `arg:"" name:"dir" path:"in" help:"The folder or file to store."`
 	Name string `arg:"" help:"The name to keep it under. Each change becomes a new revision."`
 	// Receipt keeps a file by which the folder can be verified offline. The gain was not measured. It is off because it needs a
 	// file to write. Give it when you must be able to show later what was saved. See "Receipts" in journal/archive.md.
-	Receipt string `placeholder:"OUT" help:"Also write the folder's receipt to this file."`
+	Receipt string `path:"out" placeholder:"OUT" help:"Also write the folder's receipt to this file."`
 	Title   string `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
 	Note    string `placeholder:"TEXT" help:"A note on this revision."`
 	// Exclude, DryRun, Resend and Replace set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
@@ -271,28 +269,6 @@ func (cmd *addCommand) seeToList(ctx context.Context, a *archive.Archive, folder
 	return nil
 }
 
-// encloses reports whether path is outer or lies below it, wherever links to either lead.
-func encloses(outer, path string) bool {
-	top, err := os.Stat(outer)
-	if err != nil {
-		return false
-	}
-	if _, err := os.Stat(path); err != nil {
-		path = filepath.Dir(path) // it may be about to be made
-	}
-	if !filepath.IsAbs(path) { // filepath.Abs would take ".." off the way by which the shell came here
-		working, _ := os.Getwd()
-		path = working + string(filepath.Separator) + path
-	}
-	path, _ = filepath.EvalSymlinks(path)
-	for below := ""; path != below; path, below = filepath.Dir(path), path {
-		if info, err := os.Stat(path); err == nil && os.SameFile(info, top) {
-			return true
-		}
-	}
-	return false
-}
-
 // folderOverQuota replaces the members' advice to delete and prune, which frees none of a folder's chunks.
 func folderOverQuota(err error) error {
 	class := client.ErrForbidden
@@ -318,8 +294,8 @@ func resumable(ctx context.Context, err error, progress *archive.Progress) error
 
 type restoreCommand struct {
 	Name string `arg:"" help:"The name that it was added under."`
-	Dir  string `arg:"" help:"The folder to write into. Files of the same names are replaced."`
-	Path string `placeholder:"P" help:"Restore only this file or folder, in its usual place below DIR."`
+	Dir  string `arg:"" path:"" help:"The folder to write into. Files of the same names are replaced."`
+	Path string `path:"" placeholder:"P" help:"Restore only this file or folder, in its usual place below DIR."`
 	versionFlag
 	caveatFlag
 }
@@ -346,7 +322,7 @@ func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
 
 type receiptCommand struct {
 	Name   string `arg:"" help:"The name that the folder was added under."`
-	Output string `short:"o" required:"" placeholder:"FILE" help:"The file to write."`
+	Output string `short:"o" path:"out" required:"" placeholder:"FILE" help:"The file to write."`
 	versionFlag
 }
 

@@ -53,7 +53,7 @@ func (*keyCommand) Run(g *globals) error {
 type genesisCommand struct {
 	councilFlag
 	seedsFlag
-	Output        string      `short:"o" default:"genesis.json" placeholder:"FILE" help:"The file to write, which must not exist."`
+	Output        string      `short:"o" path:"genesis" default:"genesis.json" placeholder:"FILE" help:"The file to write, which must not exist."`
 	Name          string      `default:"lanternpost" help:"The network's name."`
 	Inviters      []proof.Key `name:"inviter" placeholder:"ID" help:"Who may invite peers and collections, until the stewards vote otherwise. By default, this home."`
 	CohortSize    int         `default:"7" help:"The peers that keep each block."`

@@ -18,14 +18,16 @@ const maxGenesisBytes = 16 << 20
 
 // globals are the flags that every command takes.
 type globals struct {
-	Home       string     `env:"LANTERNPOST_HOME" placeholder:"DIR" help:"The folder with keys, floors and genesis. By default, that of the network that \"up\" started."`
-	Genesis    string     `placeholder:"FILE" help:"The network's genesis file. A home needs it only once."`
+	Home       string     `env:"LANTERNPOST_HOME" path:"" placeholder:"DIR" help:"The folder with keys, floors and genesis. By default, that of the network that \"up\" started."`
+	Genesis    string     `path:"in" placeholder:"FILE" help:"The network's genesis file. A home needs it only once."`
 	Collection *proof.Key `placeholder:"ID" help:"Use another owner's collection."`
 	// Timeout bounds a whole call, even one whose bytes are moving. That gain was not measured. It is off because a fixed bound
 	// fails sound calls on slow lines: at 1 Mbit/s a get of 1 MiB failed under the old bound of 10 s, and a restore of 4 MiB failed
 	// too, where both succeeded without it. Give it when a script needs an answer by a certain time. See journal/slow-lines.md.
 	Timeout *time.Duration `placeholder:"10s" help:"The longest that one call to the network may take. By default a call takes as long as its bytes keep moving, and fails after 10s without progress."`
 	JSON    bool           `help:"Print the result, or a daemon's log, as JSON."`
+
+	genesisFile []byte // what --genesis has given; it may be a pipe, which can be read only once
 }
 
 func (g *globals) Validate() error {
@@ -82,11 +84,14 @@ func (g *globals) homeDir(genesis *proof.Genesis) (string, error) {
 // genesis returns the genesis named by --genesis or else the home's, and changes nothing.
 func (g *globals) genesis() (*proof.Genesis, error) {
 	if g.Genesis != "" {
-		file, err := readAtMost(g.Genesis, maxGenesisBytes)
-		if err != nil {
-			return nil, err
+		if g.genesisFile == nil {
+			file, err := readAtMost(g.Genesis, maxGenesisBytes)
+			if err != nil {
+				return nil, err
+			}
+			g.genesisFile = file
 		}
-		genesis, err := proof.ParseGenesis(file)
+		genesis, err := proof.ParseGenesis(g.genesisFile)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", g.Genesis, err)
 		}
@@ -118,10 +123,46 @@ func (g *globals) openHome() (dir string, genesis *proof.Genesis, err error) {
 	return dir, genesis, err
 }
 
-// connect runs f with a client for the chosen collection.
+// connect runs f with a client for the chosen collection. A home whose disk is not mounted looks like a new one,
+// whose own collection is empty, so that collection is refused unless it may have something in it.
 func (g *globals) connect(f func(*client.Client) error) error {
+	if g.Collection != nil {
+		return g.dial(f)
+	}
+	genesis, err := g.genesis()
+	if err != nil {
+		return err
+	}
+	dir, err := g.homeDir(genesis)
+	if err != nil {
+		return err
+	}
+	const advice = `see whether that is the right folder and its disk is mounted; or else give --collection, or run "lanternpost register"`
+	if home.IsNew(dir) {
+		return badInput("%s has no key, and so is not registered; %s", dir, advice)
+	}
+	return g.dial(func(c *client.Client) error {
+		if !home.IsVisitor(dir, c.Collection()) {
+			return f(c)
+		}
+		ctx, cancel := g.bound(interruptible())
+		defer cancel()
+		if _, err := c.Network().Writers(ctx, c.Collection()); errors.Is(err, client.ErrAbsent) {
+			return badInput("the key in %s was made only to read, and is not registered; %s", dir, advice)
+		} else if err != nil {
+			return fmt.Errorf("find out whether the key in %s has a collection: %w", dir, err)
+		}
+		home.NoteRegistered(dir)
+		return f(c)
+	})
+}
+
+// dial is connect for work that needs nothing to be in the home's own collection.
+func (g *globals) dial(f func(*client.Client) error) error {
 	dir, _, err := g.openHome()
 	if err != nil {
+		return err
+	} else if err := home.MakeVisitor(dir); err != nil {
 		return err
 	}
 	own, err := client.OpenWithin(dir, g.timeout())
@@ -154,9 +195,18 @@ func visit(own *client.Client, dir string, collection proof.Key) (*client.Client
 
 // call is connect for work that --timeout bounds as a whole.
 func (g *globals) call(ctx context.Context, f func(context.Context, *client.Client) error) error {
-	return g.connect(func(c *client.Client) error {
+	return g.connect(g.bounded(ctx, f))
+}
+
+// callNetwork is the same for dial.
+func (g *globals) callNetwork(ctx context.Context, f func(context.Context, *client.Client) error) error {
+	return g.dial(g.bounded(ctx, f))
+}
+
+func (g *globals) bounded(ctx context.Context, f func(context.Context, *client.Client) error) func(*client.Client) error {
+	return func(c *client.Client) error {
 		ctx, cancel := g.bound(ctx)
 		defer cancel()
 		return f(ctx, c)
-	})
+	}
 }

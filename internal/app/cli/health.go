@@ -14,7 +14,7 @@ import (
 type findingsCommand struct{}
 
 func (*findingsCommand) Run(ctx context.Context, g *globals) error {
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+	return g.callNetwork(ctx, func(ctx context.Context, c *client.Client) error {
 		found, err := c.Network().Findings(showSurvey(ctx))
 		if err != nil {
 			return err
@@ -43,7 +43,7 @@ func (*findingsCommand) Run(ctx context.Context, g *globals) error {
 type statusCommand struct{}
 
 func (*statusCommand) Run(ctx context.Context, g *globals) error {
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+	return g.callNetwork(ctx, func(ctx context.Context, c *client.Client) error {
 		s, err := c.Network().Status(showSurvey(ctx))
 		if err != nil {
 			return err

@@ -24,7 +24,7 @@ const movesAtOnce = 64
 
 type moveCommand struct {
 	From   string `required:"" type:"existingfile" placeholder:"FILE" help:"The genesis of the old network, whose peers must be running."`
-	Proofs string `required:"" placeholder:"DIR" help:"Where to keep the old network's proofs, which go on verifying against its genesis, and the bytes of what is held back."`
+	Proofs string `path:"" required:"" placeholder:"DIR" help:"Where to keep the old network's proofs, which go on verifying against its genesis, and the bytes of what is held back."`
 
 	// PublishUnsure, AcceptGap and AcceptUnanchored set the fields of [client.MoveOptions], which says what each gains, why it is off and when to
 	// give it.

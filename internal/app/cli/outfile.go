@@ -26,12 +26,12 @@ func fileOf(path string, data []byte) outputFile {
 // writeFiles replaces no file until it has all of them whole and synced, and they survive a power cut once it returns.
 // A file keeps its owner and permissions, and a link to it stays a link. A device or a pipe is written as it is.
 func writeFiles(files ...outputFile) error {
-	for i, f := range files {
-		for _, other := range files[:i] {
-			if sameTarget(f.path, other.path) {
-				return badInput("%s and %s are one file, or would be on some disks, and one file cannot hold both", other.path, f.path)
-			}
-		}
+	var paths []string
+	for _, f := range files {
+		paths = append(paths, f.path)
+	}
+	if err := checkDistinct(paths); err != nil {
+		return err
 	}
 	targets, drafts := make([]string, len(files)), make([]string, len(files))
 	for i, f := range files {
@@ -61,6 +61,18 @@ func writeFiles(files ...outputFile) error {
 			syscall.Sync() // a folder that cannot be read cannot be synced by itself
 		} else if err != nil && !errors.Is(err, syscall.EINVAL) {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkDistinct refuses outputs of which two are one file.
+func checkDistinct(paths []string) error {
+	for i, path := range paths {
+		for _, other := range paths[:i] {
+			if sameTarget(path, other) {
+				return badInput("%s and %s are one file, or would be on some disks, and one file cannot hold both", other, path)
+			}
 		}
 	}
 	return nil

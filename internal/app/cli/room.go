@@ -38,7 +38,7 @@ func (f shelfFlag) shelf(usual *proof.Key) (shelf []room.Collection) {
 }
 
 type readingRoomCommand struct {
-	Output  string `short:"o" default:"reading-room.html" placeholder:"FILE" help:"Where to write the page (default: reading-room.html)."`
+	Output  string `short:"o" path:"out" default:"reading-room.html" placeholder:"FILE" help:"Where to write the page (default: reading-room.html)."`
 	Gateway string `placeholder:"URL" help:"The gateway that it reads through, until its reader chooses another."`
 	shelfFlag
 }

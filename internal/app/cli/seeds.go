@@ -32,7 +32,7 @@ func (f seedsFlag) contacts() (seeds []proof.Contact, err error) {
 }
 
 type reseedCommand struct {
-	Output string `short:"o" placeholder:"FILE" help:"Where to write the genesis. By default, it replaces the home's own."`
+	Output string `short:"o" path:"genesis" placeholder:"FILE" help:"Where to write the genesis. By default, it replaces the home's own."`
 	seedsFlag
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 type upCommand struct {
-	Dir      string `placeholder:"DIR" help:"The network's folder; one that has a network resumes it (default: ~/.lanternpost/local)."`
+	Dir      string `path:"" placeholder:"DIR" help:"The network's folder; one that has a network resumes it (default: ~/.lanternpost/local)."`
 	Peers    int    `default:"12" help:"The peers of a new network."`
 	Stewards int    `default:"4" help:"The stewards of a new network."`
 	gatewayCommand

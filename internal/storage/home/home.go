@@ -13,6 +13,7 @@
 //	floors          the newest revision seen of each block (package floors)
 //	has-floors      there once the floors are, so that their loss is noticed
 //	grants/         permission to write to other owners' collections
+//	visitor         names a key that was made only to read, until its collection is seen to be registered
 //	gateway.token   what a PUT through the gateway must present
 //
 // And a peer's:
@@ -82,6 +83,25 @@ func UnaccountedPath(dir string) string  { return filepath.Join(dir, "unaccounte
 func sparePath(dir string) string { return filepath.Join(dir, "spare") }
 
 func spareLeavingPath(dir string) string { return filepath.Join(dir, "spare.leaving") }
+
+// ownNames matches what any role keeps in a home, and the files that it keeps beside those.
+var ownNames = regexp.MustCompile(`(?i)^(identity\.key|(genesis|limits|reach)\.json|gateway\.token|routes(\.pass|\.no-udp)?|floors(\.until-.*)?|has-floors|grants|` +
+	`witnessed|unused|inviter|visitor|lock|directory|store(\.id|\.mark|\.former)?|findings|leaving|left|spare(\.leaving)?|unaccounted|epochs|annals|marks(\.log)?|consensus)$`)
+
+// Keeps reports whether a file or folder of this name in a home is the home's own, and not the user's.
+func Keeps(name string) bool { return ownNames.MatchString(name) }
+
+// HasKey reports whether a folder has a key file, sound or not.
+func HasKey(dir string) bool {
+	_, err := os.Stat(IdentityPath(dir))
+	return err == nil
+}
+
+// IsNew reports whether [Identity] would make a key for a folder.
+func IsNew(dir string) bool {
+	_, err := os.Stat(IdentityPath(dir))
+	return errors.Is(err, fs.ErrNotExist) && len(tracesOfKey(dir)) == 0
+}
 
 // ReserveLeft makes the files that [NoteLeaving] and [NoteLeft] will need, if the disk allows.
 func ReserveLeft(dir string) {
