@@ -75,7 +75,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	if err != nil {
 		return nil, err
 	}
-	total, err := tree.measure()
+	total, err := tree.measure(ctx)
 	if err != nil {
 		return nil, err
 	}

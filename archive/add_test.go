@@ -180,6 +180,7 @@ func TestNoHomesSecretIsAddedUnderAnyName(t *testing.T) {
 		a, m := newArchive()
 		dir := t.TempDir()
 		write(t, dir+"/"+name, secret)
+		write(t, dir+"/a diary", noise(3<<20))
 		for _, path := range []string{dir, dir + "/" + name} {
 			if _, err := a.Add(t.Context(), path, "tree", AddOptions{}); !errors.Is(err, client.ErrBadInput) {
 				t.Errorf("%s: got %v, want ErrBadInput", name, err)
@@ -187,9 +188,7 @@ func TestNoHomesSecretIsAddedUnderAnyName(t *testing.T) {
 		}
 		m.mu.Lock()
 		for block := range m.revisions {
-			if block != catalogueName {
-				t.Errorf("%s: %s was written", name, block)
-			}
+			t.Errorf("%s: %s was written", name, block)
 		}
 		m.mu.Unlock()
 		_, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{name}})

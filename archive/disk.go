@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -140,8 +139,10 @@ func within(in *os.Root, err error) error { return fmt.Errorf("in %s: %w", in.Na
 
 // measure counts what is in the tree. It refuses bad input, such as a tree that has a home in it or a pattern that
 // has two meanings, so that nothing of it is uploaded. So it fails if it cannot see the whole tree.
-func (t *diskTree) measure() (total Counts, err error) {
-	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) (secret error) {
+func (t *diskTree) measure(ctx context.Context) (total Counts, err error) {
+	mapped := new(mappings)
+	defer mapped.close()
+	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) error {
 		t.unkept.look(in.Name()+"/"+info.Name(), info, at)
 		if info.IsDir() || info.Mode().Type() == fs.ModeSymlink {
 			total.FoldersAndLinks++
@@ -150,15 +151,34 @@ func (t *diskTree) measure() (total Counts, err error) {
 			return nil
 		}
 		total.add(Entry{Size: info.Size()}, 1)
-		if secret = refuseToken(info.Name(), at); info.Name() == home.IdentityPath("") {
-			if file, _, err := openFile(in, info.Name()); err == nil {
-				secret = refuseKey(file, at)
-				file.Close()
-			}
+		file, _, err := openToAdd(in, info.Name(), at)
+		if err != nil {
+			return err
 		}
-		return secret
+		defer file.Close()
+		w, err := beginWatch(file, mapped)
+		if err != nil {
+			return err
+		}
+		w.end()
+		return context.Cause(ctx)
 	})
 	return total, err
+}
+
+// openToAdd is openFile for a file that is to be stored at a path. It refuses a secret.
+func openToAdd(in *os.Root, name, at string) (*os.File, fs.FileInfo, error) {
+	if err := refuseToken(name, at); err != nil {
+		return nil, nil, err
+	}
+	file, info, err := openFile(in, name)
+	if err != nil {
+		return nil, nil, err
+	} else if err := refuseKey(file, at); err != nil {
+		file.Close()
+		return nil, nil, err
+	}
+	return file, info, nil
 }
 
 // refuseKey goes by a file's bytes, so it finds a copy of a key under any name.
@@ -235,14 +255,11 @@ func openFile(in *os.Root, name string) (*os.File, fs.FileInfo, error) {
 
 // copyFile writes the entry of a file, and fails if what it has read may be a mixture of two versions.
 func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *Entry, mapped *mappings) error {
-	file, before, err := openFile(in, name)
+	file, before, err := openToAdd(in, name, e.Path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := cmp.Or(refuseToken(name, e.Path), refuseKey(file, e.Path)); err != nil {
-		return err
-	}
 	e.Perm, e.Modified = before.Mode().Perm(), before.ModTime()
 	if err := w.add(e, file); err != nil {
 		return err

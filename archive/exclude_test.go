@@ -165,3 +165,19 @@ func TestAPatternThatMatchesNothingIsNamed(t *testing.T) {
 		t.Errorf("%q are named, %v; want %q", unmatched, err, want)
 	}
 }
+
+func TestAPatternHoldsForEverySpellingOfAName(t *testing.T) {
+	for pattern, name := range map[string]string{
+		"privé*":     "privé résum\xc3.txt",
+		"/privé */x": "prive\u0301 résum\xc3/x",
+		"résum\xc3*": "résumé",
+		"cœur*":      "c\x9cur.txt",
+		"caf??":      "café",
+		"vie\u0302*": "vie\u0302\u0301t",
+		"[éè]*":      "été\xff",
+	} {
+		if out, _, err := excluding(t, []string{name, "à voir"}, pattern); err != nil || !slices.Equal(out, []string{name}) {
+			t.Errorf("%q leaves out %q, %v", pattern, out, err)
+		}
+	}
+}

@@ -39,6 +39,7 @@ const (
 // A reading is one meaning of a pattern, as a glob of the doublestar package.
 type reading struct {
 	glob     string
+	others   [len(otherSpellings)]string // the same in each of those spellings, where it has one
 	scope    scope
 	dirsOnly bool
 	anyCase  bool
@@ -49,12 +50,47 @@ func (r reading) matches(s subject) bool {
 	if r.dirsOnly && !s.isDir {
 		return false
 	}
-	text := asUTF8([...]string{lastName: path.Base(s.path), fromTop: s.path, onDisk: s.onDisk}[r.scope])
-	if r.anyCase {
-		text = strings.ToLower(text)
+	name := [...]string{lastName: path.Base(s.path), fromTop: s.path, onDisk: s.onDisk}[r.scope]
+	match := func(glob, text string) bool {
+		if r.anyCase {
+			text = strings.ToLower(text)
+		}
+		composed := norm.NFC.String(text)
+		return doublestar.MatchUnvalidated(glob, composed) || composed != text && doublestar.MatchUnvalidated(glob, text)
 	}
-	composed := norm.NFC.String(text)
-	return doublestar.MatchUnvalidated(r.glob, composed) || composed != text && doublestar.MatchUnvalidated(r.glob, text)
+	for i, spell := range otherSpellings {
+		if r.others[i] != "" && !isASCII(name) && match(r.others[i], spell(name)) {
+			return true
+		}
+	}
+	return match(r.glob, asUTF8(name))
+}
+
+// otherSpellings are the ways, besides asUTF8, in which a name or a glob can be read as characters.
+var otherSpellings = [...]func(string) string{mendStrays, byteByByte}
+
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(c rune) bool { return c > unicode.MaxASCII })
+}
+
+// mendStrays keeps what is UTF-8, as in a name that was cut in the middle of a character, and reads each other byte as Windows does.
+func mendStrays(text string) string {
+	var mended strings.Builder
+	for text != "" {
+		c, size := utf8.DecodeRuneInString(text)
+		if size == 1 {
+			c = charmap.Windows1252.DecodeByte(text[0])
+		}
+		mended.WriteRune(c)
+		text = text[size:]
+	}
+	return mended.String()
+}
+
+// byteByByte takes each byte for a character, as git and rsync do.
+func byteByByte(text string) string {
+	text, _ = charmap.ISO8859_1.NewDecoder().String(text)
+	return text
 }
 
 // asUTF8 reads a name that is not UTF-8 as Latin-1. The matcher would take all its odd bytes for one character.
@@ -65,7 +101,7 @@ func asUTF8(text string) string {
 	names := strings.Split(text, "/")
 	for i, name := range names {
 		if !utf8.ValidString(name) {
-			names[i], _ = charmap.ISO8859_1.NewDecoder().String(name)
+			names[i] = byteByByte(name)
 		}
 	}
 	return strings.Join(names, "/")
@@ -81,6 +117,7 @@ var (
 		"[:lower:]", "a-z", "[:print:]", " -~", "[:punct:]", "\\!-/:-@[-`\\{-~", "[:space:]", " \t-\r", "[:upper:]", "A-Z", "[:xdigit:]", "0-9A-Fa-f")
 
 	starsInName = regexp.MustCompile(`\*{2,}`)
+	wideClass   = regexp.MustCompile(`\[[^\]]*[^[:ascii:]]`)
 	errRule     = errors.New(`patterns only leave things out, so none begins with "!", "+ " or "- "; put "\" before a name that does`)
 )
 
@@ -157,10 +194,15 @@ func newReading(glob string, in scope, dirsOnly bool) []reading {
 	if glob = starsInName.ReplaceAllLiteralString(glob, "**"); strings.HasSuffix(glob, "/**") { // which the matcher would take for the folder itself too
 		glob += "/*"
 	}
-	if glob = norm.NFC.String(asUTF8(glob)); !doublestar.ValidatePattern(glob) {
+	r := reading{glob: norm.NFC.String(asUTF8(glob)), scope: in, dirsOnly: dirsOnly}
+	if !doublestar.ValidatePattern(r.glob) {
 		return nil
 	}
-	return []reading{{glob: glob, scope: in, dirsOnly: dirsOnly}}
+	r.others = [...]string{norm.NFC.String(mendStrays(glob)), byteByByte(glob)}
+	if wideClass.MatchString(glob) { // byte by byte it would match every letter that begins with the same one
+		r.others[1] = ""
+	}
+	return []reading{r}
 }
 
 // isName reports whether a pattern has no slash but at its end, and so is matched at every depth.
@@ -293,7 +335,7 @@ func (p patternReader) slips(text string) (slips []reading) {
 	var loose []reading
 	for _, r := range slips {
 		r.dirsOnly = false
-		for _, r := range []reading{r, {glob: strings.ToLower(r.glob), scope: r.scope, anyCase: true}} {
+		for _, r := range []reading{r, {glob: strings.ToLower(r.glob), others: [len(otherSpellings)]string{strings.ToLower(r.others[0])}, scope: r.scope, anyCase: true}} {
 			if !slices.Contains(loose, r) && doublestar.ValidatePattern(r.glob) {
 				loose = append(loose, r)
 			}
