@@ -130,3 +130,4 @@ These were fixed after `df229703`:
 - [archive-302](bugs/archive-302.md): A slip in a path destroyed local files
 - [archive-303](bugs/archive-303.md): A home that was not mounted read as an empty collection
 - [archive-304](bugs/archive-304.md): `add` published what it should have left out or refused
+- [archive-305](bugs/archive-305.md): A blocked pipe hung a node or a command, through SIGTERM

@@ -36,8 +36,8 @@ type grammar struct {
 	globals
 	Version kong.VersionFlag `help:"Show the version."`
 
-	Demo demoCommand `cmd:"" group:"Try it" ignores:"home,genesis,collection" help:"Store a file, destroy six of its seven copies, and watch it come back."`
-	Up   upCommand   `cmd:"" group:"Try it" ignores:"home,collection" help:"Run a whole network on this machine."`
+	Demo demoCommand `cmd:"" daemon:"" group:"Try it" ignores:"home,genesis,collection" help:"Store a file, destroy six of its seven copies, and watch it come back."`
+	Up   upCommand   `cmd:"" daemon:"" group:"Try it" ignores:"home,collection" help:"Run a whole network on this machine."`
 
 	Put    putCommand    `cmd:"" group:"Blocks" help:"Save a block of up to 1 MiB."`
 	Get    getCommand    `cmd:"" group:"Blocks" help:"Read a block."`
@@ -69,7 +69,7 @@ type grammar struct {
 	Found  genesisCommand `cmd:"" group:"Forming a network" ignores:"genesis,collection" name:"genesis" help:"Write the genesis file of a new network."`
 	Reseed reseedCommand  `cmd:"" group:"Forming a network" ignores:"collection" help:"Write the genesis again, with peers that answer now as its seeds."`
 	Invite inviteCommand  `cmd:"" group:"Forming a network" ignores:"collection" help:"Make an invitation."`
-	Join   joinCommand    `cmd:"" group:"Forming a network" ignores:"collection" help:"Join a network by invitation, and run as its peer."`
+	Join   joinCommand    `cmd:"" daemon:"" group:"Forming a network" ignores:"collection" help:"Join a network by invitation, and run as its peer."`
 	Leave  leaveCommand   `cmd:"" group:"Forming a network" ignores:"genesis,collection" help:"Have a running peer hand its data over and stop."`
 
 	Stewards    stewardsCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"List the stewards who serve now."`
@@ -84,9 +84,9 @@ type grammar struct {
 	Inviters    invitersCommand    `cmd:"" group:"Governing a network" ignores:"collection" help:"List who may invite, or vote to change that."`
 	Invitations invitationsCommand `cmd:"" group:"Governing a network" ignores:"collection" help:"List invitations, or cancel one."`
 
-	Peer    peerCommand          `cmd:"" group:"Daemons" ignores:"collection" help:"Hold blocks."`
-	Steward stewardCommand       `cmd:"" group:"Daemons" ignores:"collection" help:"Keep the ledger of membership."`
-	Gateway publicGatewayCommand `cmd:"" group:"Daemons" help:"Serve blocks and folders over HTTP."`
+	Peer    peerCommand          `cmd:"" daemon:"" group:"Daemons" ignores:"collection" help:"Hold blocks."`
+	Steward stewardCommand       `cmd:"" daemon:"" group:"Daemons" ignores:"collection" help:"Keep the ledger of membership."`
+	Gateway publicGatewayCommand `cmd:"" daemon:"" group:"Daemons" help:"Serve blocks and folders over HTTP."`
 
 	Completion completionCommand `cmd:"" group:"Shell" ignores:"home,genesis,collection" help:"Print a script that completes commands and flags."`
 	Complete   completeCommand   `cmd:"" hidden:""`
@@ -123,6 +123,9 @@ func Main() int {
 		warn("%v", err)
 		return exitUsage
 	}
+	if command.Selected().Tag.Has("daemon") {
+		_ = command.BindToProvider(func() context.Context { return interruptibleWithin(daemonStopTime) }) // only another signature could fail
+	}
 	if err = command.Run(&g.globals); err == nil || exitCode(err) == exitCaveat {
 		err = cmp.Or(syncIfFile(os.Stdout), err)
 	}
@@ -151,17 +154,29 @@ func ignoredFlags(command *kong.Context) (flags []string) {
 	return flags
 }
 
+const (
+	// stopTime is how long a command has to end once it is told to, which it cannot do while its output is blocked.
+	stopTime = client.DefaultTimeout
+	// daemonStopTime is the same for a node, which first hands its seats over. It is below the 90 s that systemd allows.
+	daemonStopTime = time.Minute
+)
+
 // interruptible returns the context of a command, which ends at SIGINT or SIGTERM.
-// A second Ctrl-C ends the process at once. A later SIGTERM does not, because
+func interruptible() context.Context { return interruptibleWithin(stopTime) }
+
+// interruptibleWithin is interruptible with the time after which the signal ends the process, with the code that a shell gives for it.
+// A second Ctrl-C ends it at once. A later SIGTERM does not, because
 // the nodes of a local network get one from up just after the terminal's SIGINT.
-func interruptible() context.Context {
+func interruptibleWithin(grace time.Duration) context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 	go func() {
-		<-signals
+		got := <-signals
 		signal.Reset(syscall.SIGINT)
 		cancel()
+		time.Sleep(grace)
+		os.Exit(128 + int(got.(syscall.Signal)))
 	}()
 	return ctx
 }

@@ -48,9 +48,9 @@ func harmless(text string) string {
 func (g *globals) logger(level slog.Level) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
 	if g.JSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(newLogQueue(os.Stderr, `{"level":"WARN","msg":%q,"lines":%d}`), options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(newLogQueue(os.Stderr, "level=WARN msg=%q lines=%d"), options))
 }
 
 // exact returns the bytes of a name that JSON cannot spell, since it is not UTF-8, or else nil.
