@@ -22,15 +22,24 @@ type pace struct {
 	mu      sync.Mutex
 	oldest  time.Duration // zero until something has shown life
 	expires time.Time     // when a lower age may replace it
+	last    time.Time     // when something last showed life
 }
 
 func (p *pace) note(started time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now := time.Now(); now.Sub(started) >= p.oldest || now.After(p.expires) {
+	now := time.Now()
+	if p.last = now; now.Sub(started) >= p.oldest || now.After(p.expires) {
 		p.oldest = max(now.Sub(started), 1)
 		p.expires = now.Add(leastPatience + lateFactor*p.oldest)
 	}
+}
+
+// aliveSince reports whether any transfer has shown life since a time.
+func (p *pace) aliveSince(t time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last.After(t)
 }
 
 // untilLate returns how much longer a transfer may show no life.

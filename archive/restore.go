@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,7 +47,8 @@ type RestoreOptions struct {
 // What the network cannot serve does not stop the rest. The error then names
 // each such file or folder, up to a few MiB of text, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
 // If dir's disk ignores case or how accents are written, so is a file or link that has an earlier one's path in another spelling.
-// A link, a name, or a large file that the disk cannot hold is named and left out too. A folder that is left out is named
+// Whatever the disk will not take is named and left out too, but a file of which it refuses only the permissions or time is kept, and counted in the error.
+// A folder that is left out is named
 // for all that is in it, which is counted, and is put nowhere else.
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	if below := path.Clean("./" + o.Path); o.Path != "" && (below == "." || !filepath.IsLocal(below)) {
@@ -65,16 +67,21 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	}
 	defer root.Close()
 	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind)}
-	if err := r.files.finish(r.all(r.files.ctx, start)); err != nil {
-		return err
+	r.network, r.hangUp = context.WithCancelCause(r.files.ctx)
+	defer r.hangUp(nil)
+	if err := r.files.finish(r.all(r.network, start)); err != nil {
+		r.dirs = slices.DeleteFunc(r.dirs, func(d *enteredDir) bool { return !d.found })
+		r.finishDirs()
+		return errors.Join(append(r.missed, err)...)
 	}
-	if err := r.finishDirs(); err != nil {
-		return err
+	r.finishDirs()
+	if r.unset > 0 {
+		r.missed = append(r.missed, fmt.Errorf("%d files or folders are in place, but could not be given their permissions or times: %w", r.unset, r.firstUnset))
 	}
 	if r.misses > 0 {
 		return fmt.Errorf("%w\n%d files or folders could not be had or put in place, and the rest are restored", errors.Join(r.missed...), r.misses)
 	}
-	return nil
+	return errors.Join(r.missed...)
 }
 
 var (
@@ -98,12 +105,20 @@ type restorer struct {
 
 	probed, normalizing bool // whether the disk has been asked if it ignores how accents are written, and what it said
 
-	naming sync.Mutex // held by unlessProtected
+	naming sync.Mutex   // held by unlessProtected
+	room   sync.RWMutex // held by withRoom
+
+	network  context.Context // for every fetch; it ends once nothing answers, so that the rest is named without waiting
+	hangUp   context.CancelCauseFunc
+	probing  sync.Mutex // held by checkNetwork
+	answered time.Time  // when that last had an answer
 
 	mu          sync.Mutex
 	missed      []error
 	misses      int // also those that are not in missed
 	missedBytes int
+	unset       int // entries that lack their permissions or times
+	firstUnset  error
 }
 
 // maxMissedBytes bounds the text of the errors that are kept. It names some 20,000 files with ordinary paths.
@@ -115,6 +130,7 @@ type enteredDir struct {
 	name     string
 	perm     fs.FileMode
 	modified time.Time
+	found    bool // it was there already, and only leads to what is restored
 }
 
 func (d *enteredDir) path() string {
@@ -127,22 +143,46 @@ func (d *enteredDir) path() string {
 }
 
 // finishDirs comes last: writing in a folder changes its time, and it may be read-only.
-func (r *restorer) finishDirs() error {
-	for _, d := range slices.Backward(r.dirs) {
-		path := d.path()
+func (r *restorer) finishDirs() {
+	finish := func(path string, d *enteredDir) {
 		dir, err := r.root.Open(path)
-		if err != nil {
-			return err
+		if err == nil {
+			if d != nil {
+				err = r.setAttributes(dir, path, d.perm, d.modified)
+			}
+			err = errors.Join(err, syncDir(dir))
 		}
-		if err := errors.Join(setTime(r.root, path, d.modified), dir.Chmod(d.perm), syncDir(dir)); err != nil {
-			return err
+		if err != nil {
+			r.miss(fmt.Errorf("restore %q: %w", path, err))
 		}
 	}
-	top, err := r.root.Open(".")
-	if err != nil {
+	for _, d := range slices.Backward(r.dirs) {
+		finish(d.path(), d)
+	}
+	finish(".", nil)
+}
+
+// chmod is replaced by tests.
+var chmod = (*os.File).Chmod
+
+// setAttributes gives an open file or folder its permissions and time, as far as the disk allows.
+func (r *restorer) setAttributes(file *os.File, name string, perm fs.FileMode, modified time.Time) error {
+	var failure error
+	if info, err := file.Stat(); err != nil || info.Mode()&^fs.ModeDir != perm&^fs.ModeDir {
+		failure = chmod(file, perm)
+	}
+	return r.unlessRefused(cmp.Or(failure, setTime(r.root, name, modified)))
+}
+
+// unlessRefused notes for later that a disk has refused to set attributes, as it does for all but their owner. It returns any other error.
+func (r *restorer) unlessRefused(err error) error {
+	if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
-	return syncDir(top)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unset, r.firstUnset = r.unset+1, cmp.Or(r.firstUnset, err)
+	return nil
 }
 
 // all restores start, the folders that lead to it, and everything below it.
@@ -250,19 +290,19 @@ func (r *restorer) entry(e Entry) error {
 	case e.Kind == Dir:
 		return r.doWithoutDir(e.Path, r.dir(e))
 	case e.Kind == Link:
-		if err = r.link(e); err != nil {
+		if err = r.withRoom(func() error { return r.link(e) }); err != nil {
 			for _, key := range claims { // it is in nothing's way
 				delete(r.claimed, key)
 			}
 		}
 		return r.doWithout(err)
 	case !e.packed || e.Size == 0:
-		return r.files.start(min(e.Size, windowBytes/3), func(ctx context.Context) error {
-			if r.alreadyThere(ctx, e) {
+		return r.files.start(min(e.Size, windowBytes/3), func(context.Context) error {
+			if r.alreadyThere(e) {
 				r.progress.Done.Add(e.Size)
 				return nil
 			}
-			return r.doWithout(r.write(e, r.counting(ctx)))
+			return r.doWithout(r.write(e, r.counting()))
 		})
 	case e.offset == 0, len(r.pack) > 0 && r.pack[0].content != e.content: // the first of its pack may have been left out
 		if err := r.startPack(); err != nil {
@@ -384,15 +424,15 @@ func (r *restorer) startPack() error {
 	if r.pack = nil; len(files) == 0 {
 		return nil
 	}
-	return r.files.start(files[0].content.size, func(ctx context.Context) error {
+	return r.files.start(files[0].content.size, func(context.Context) error {
 		arriving := &share{progress: r.progress}
 		for _, e := range files {
 			arriving.size += e.Size
 		}
-		pack := sync.OnceValues(func() ([]byte, error) { return r.folder.archive.chunk(ctx, files[0].content.ChunkID, arriving.advance) })
+		pack := sync.OnceValues(func() ([]byte, error) { return r.chunk(files[0].content.ChunkID, arriving.advance) })
 		defer arriving.finish()
 		for _, e := range files {
-			if r.alreadyThere(ctx, e) {
+			if r.alreadyThere(e) {
 				continue
 			}
 			if err := r.doWithout(r.write(e, source{fetch: func(blob) ([]byte, error) { return pack() }})); err != nil {
@@ -404,15 +444,26 @@ func (r *restorer) startPack() error {
 }
 
 // counting returns a source for a file that has chunks of its own, which shows their progress.
-func (r *restorer) counting(ctx context.Context) source {
+func (r *restorer) counting() source {
 	return source{ahead: chunksAhead, fetch: func(b blob) ([]byte, error) {
 		share := &share{progress: r.progress}
 		if b.depth == 0 {
 			share.size = b.size
 		}
 		defer share.finish()
-		return r.folder.archive.chunk(ctx, b.ChunkID, share.advance)
+		return r.chunk(b.ChunkID, share.advance)
 	}}
+}
+
+func (r *restorer) chunk(id ChunkID, progress func(bytes int)) ([]byte, error) {
+	if err := context.Cause(r.network); err != nil {
+		return nil, err
+	}
+	plain, err := r.folder.archive.chunk(r.network, id, progress)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(r.network), err)
+	}
+	return plain, nil
 }
 
 // doWithout notes for later an error that concerns only one file or folder, and returns any other.
@@ -424,8 +475,12 @@ func (r *restorer) doWithout(err error) error {
 	return nil
 }
 
+// concernsOnlySome reports whether the restore can go on after an error. Only its caller or a malformed folder ends it.
 func (r *restorer) concernsOnlySome(err error) bool {
-	return errors.Is(err, errInTheWay) || errors.Is(err, errTwin) || errors.Is(err, errUnfit) || errors.Is(err, client.ErrRefused) && !r.networkGone()
+	if errors.Is(err, client.ErrRefused) {
+		r.checkNetwork()
+	}
+	return err != nil && r.files.ctx.Err() == nil && !errors.Is(err, ErrFormat)
 }
 
 func (r *restorer) miss(err error) {
@@ -436,14 +491,47 @@ func (r *restorer) miss(err error) {
 	}
 }
 
-// networkGone reports whether even the manifest cannot be had any more.
-func (r *restorer) networkGone() bool {
-	f, ctx := r.folder, r.files.ctx
-	if ctx.Err() != nil || f.Block == nil { // a dry run has saved no manifest
-		return true
+// checkNetwork hangs up if nobody answers at all, neither peers nor stewards, since each chunk would otherwise take minutes to fail.
+// That one cohort is away says nothing of the others, so it does not hang up while any chunk has come lately.
+func (r *restorer) checkNetwork() {
+	r.probing.Lock()
+	defer r.probing.Unlock()
+	a := r.folder.archive
+	lately := time.Now().Add(-cmp.Or(a.timeout, client.DefaultTimeout))
+	if r.network.Err() != nil || r.answered.After(lately) {
+		return
 	}
-	_, err := f.archive.get(ctx, f.archive.blocks, f.Name, client.GetOptions{Revision: f.Block.Revision, NoBytes: true})
-	return err != nil && !errors.Is(err, client.ErrAbsent) // it may have been pruned meanwhile
+	ctx, heard := context.WithCancel(r.network)
+	defer heard()
+	var probes sync.WaitGroup
+	for range networkProbes {
+		probes.Go(func() {
+			if _, err := a.get(ctx, a.chunks, reservedPrefix+rand.Text(), client.GetOptions{NoBytes: true}); !errors.Is(err, client.ErrOffline) {
+				heard()
+			}
+		})
+	}
+	if probes.Wait(); ctx.Err() != nil || a.reads.aliveSince(lately) {
+		r.answered = time.Now()
+	} else {
+		r.hangUp(fmt.Errorf("%w: %w", client.ErrRefused, client.ErrOffline))
+	}
+}
+
+// networkProbes is how many names checkNetwork asks for. Each falls in some cohort by chance.
+const networkProbes = 16
+
+// withRoom runs f, and again if the disk was full. The second time it runs alone, since the drafts of larger files may have filled the disk.
+func (r *restorer) withRoom(f func() error) error {
+	r.room.RLock()
+	err := f()
+	r.room.RUnlock()
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	r.room.Lock()
+	defer r.room.Unlock()
+	return f()
 }
 
 // dir restores a folder, but nothing in it. A file or link in its place is removed, not followed.
@@ -457,27 +545,32 @@ func (r *restorer) dir(e Entry) error {
 }
 
 // passThrough enters a folder that only leads to what was asked for. If it is there already it keeps its
-// permissions, and nothing else in its place is removed or followed.
+// permissions and is given no time, and nothing else in its place is removed or followed.
 func (r *restorer) passThrough(e Entry) error {
 	if err := r.checkName(e.Path); err != nil {
 		return err
 	}
-	if info, err := r.root.Lstat(e.Path); err == nil && !info.IsDir() {
+	info, err := r.root.Lstat(e.Path)
+	if err != nil {
+		return r.enter(e)
+	} else if !info.IsDir() {
 		return fmt.Errorf("restore %q: %w", e.Path, errInTheWay)
-	} else if err == nil {
-		e.Perm = info.Mode()
 	}
-	return r.enter(e)
+	e.Perm, e.Modified = info.Mode(), time.Time{}
+	if err = r.enter(e); err == nil {
+		r.entered[keyOf(e.Path)].found = true
+	}
+	return err
 }
 
 // enter makes sure of a folder that we can write in, and notes the attributes that it is to get in the end.
 func (r *restorer) enter(e Entry) error {
-	d := &enteredDir{r.entered[keyOf(parent(e.Path))], strings.Clone(e.Name()), e.Perm, e.Modified}
+	d := &enteredDir{r.entered[keyOf(parent(e.Path))], strings.Clone(e.Name()), e.Perm, e.Modified, false}
 	if d.in == nil && parent(e.Path) != "" {
 		return fmt.Errorf("%w: %q is not in a folder", ErrFormat, e.Path)
 	} else if r.entered[keyOf(e.Path)] == nil && int64(len(r.entered)) >= r.folder.FoldersAndLinks {
 		return errCounts
-	} else if err := r.makeDir(e); err != nil {
+	} else if err := r.withRoom(func() error { return r.makeDir(e) }); err != nil {
 		return fmt.Errorf("restore %q: %w", e.Path, err)
 	}
 	r.entered[keyOf(e.Path)], r.dirs = d, append(r.dirs, d)
@@ -499,10 +592,10 @@ func (r *restorer) makeDir(e Entry) error {
 	case !info.IsDir():
 		return errInTheWay
 	case info.Mode()&0o700 != 0o700:
-		err = r.root.Chmod(e.Path, info.Mode()|0o700)
+		_ = r.root.Chmod(e.Path, info.Mode()|0o700) // another user's folder may let us in as it is
 	}
 	r.sweep(e.Path)
-	return err
+	return nil
 }
 
 // takesDraft reports whether a draft can be made beside name. If not, it is not the name that is at fault: somebody may have removed its folder.
@@ -581,25 +674,27 @@ var symlink = (*os.Root).Symlink
 
 func (r *restorer) link(e Entry) error {
 	if target, err := r.root.Readlink(e.Path); err == nil && target == e.Target {
-		if info, err := r.root.Lstat(e.Path); err == nil && (e.Modified.IsZero() || info.ModTime().Unix() == e.Modified.Unix()) {
+		if info, err := r.root.Lstat(e.Path); err == nil && (e.Modified.IsZero() || info.ModTime().Equal(e.Modified)) {
 			return nil // it is right already, and its folder may be read-only
 		}
 	}
 	draft := draftName(e.Path)
-	made := unfitIf(symlink(r.root, e.Target, draft), syscall.EPERM, errors.ErrUnsupported)
+	made := unfitIf(symlink(r.root, e.Target, draft), syscall.EPERM, syscall.ENAMETOOLONG, errors.ErrUnsupported)
 	if err := r.install(draft, e.Path, made); err != nil {
 		return err
 	}
-	return setTime(r.root, e.Path, e.Modified)
+	return r.unlessRefused(setTime(r.root, e.Path, e.Modified))
 }
 
 func (r *restorer) write(e Entry, from source) error {
-	out, draft, err := newDraft(r.root, e.Path)
-	if err != nil {
-		return fmt.Errorf("restore %q: %w", e.Path, err)
-	}
-	err = r.install(draft, e.Path, unfitIf(r.fill(out, draft, e, from), syscall.EFBIG))
-	return errors.Join(err, out.Close())
+	return r.withRoom(func() error {
+		out, draft, err := newDraft(r.root, e.Path)
+		if err != nil {
+			return fmt.Errorf("restore %q: %w", e.Path, err)
+		}
+		err = r.install(draft, e.Path, unfitIf(r.fill(out, draft, e, from), syscall.EFBIG))
+		return errors.Join(err, out.Close())
+	})
 }
 
 // fill gives a draft the bytes and attributes of e.
@@ -614,14 +709,21 @@ func (r *restorer) fill(out *os.File, draft string, e Entry, from source) error 
 		}
 		r.progress.Moved.Add(int64(len(data)))
 	}
-	return errors.Join(w.finish(), out.Chmod(e.Perm), setTime(r.root, draft, e.Modified), syncFile(out))
+	if err := w.finish(); err != nil {
+		return err
+	}
+	return errors.Join(r.setAttributes(out, draft, e.Perm, e.Modified), syncFile(out))
 }
 
 // alreadyThere wants the attributes to be right too: the file may be a hard link
 // to one elsewhere, so they cannot be set in place.
-func (r *restorer) alreadyThere(ctx context.Context, e Entry) bool {
+func (r *restorer) alreadyThere(e Entry) bool {
 	info, err := r.root.Lstat(e.Path)
-	if err != nil || info.Mode() != e.Perm || info.ModTime().Unix() != e.Modified.Unix() {
+	if err != nil || !info.Mode().IsRegular() || info.Size() != e.Size {
+		return false
+	}
+	near, refusal := r.isAsNearAsItGets(info, e)
+	if !near {
 		return false
 	}
 	file, err := r.root.Open(e.Path)
@@ -629,6 +731,23 @@ func (r *restorer) alreadyThere(ctx context.Context, e Entry) bool {
 		return false
 	}
 	defer file.Close()
-	same, _ := r.folder.source(ctx).matches(e, file)
-	return same && syncFile(file) == nil // whoever put it there may not have
+	same, _ := r.folder.source(r.network).matches(e, file)
+	return same && syncFile(file) == nil && r.unlessRefused(refusal) == nil // whoever put it there may not have synced it
+}
+
+// isAsNearAsItGets reports whether a file has the attributes that it would have if e were written again. A disk
+// may round them, ignore them or refuse them, so an empty draft shows what they would be.
+func (r *restorer) isAsNearAsItGets(have fs.FileInfo, e Entry) (near bool, refusal error) {
+	if have.Mode() == e.Perm && have.ModTime().Equal(e.Modified) {
+		return true, nil
+	}
+	file, draft, err := newDraft(r.root, e.Path)
+	if err != nil {
+		return false, nil
+	}
+	defer file.Close()
+	defer r.root.Remove(draft)
+	noMode, noTime := chmod(file, e.Perm), setTime(r.root, draft, e.Modified)
+	best, err := file.Stat()
+	return err == nil && have.Mode() == best.Mode() && (noTime != nil || have.ModTime().Equal(best.ModTime())), cmp.Or(noMode, noTime)
 }

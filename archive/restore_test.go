@@ -485,7 +485,8 @@ func TestNothingGoesIntoAnUnlistedFolderThatCouldNotBeMade(t *testing.T) {
 	for _, e := range below {
 		check(t, r.entry(e))
 	}
-	check(t, errors.Join(r.files.finish(nil), r.finishDirs()))
+	check(t, r.files.finish(nil))
+	r.finishDirs()
 	if got := slices.Sorted(maps.Keys(snapshot(t, out))); !slices.Equal(got, []string{"/" + alias, "/maps", "/maps/five"}) || len(r.missed) != 2 {
 		t.Errorf("it restores %v, and names %d things", got, len(r.missed))
 	}
@@ -599,5 +600,98 @@ func TestAFileThatIsTooLargeForTheDiskDoesNotStopARestore(t *testing.T) {
 	err := f.Restore(t.Context(), out, RestoreOptions{})
 	if got := snapshot(t, out); !maps.Equal(got, want) || err == nil || !strings.Contains(err.Error(), `"large"`) {
 		t.Errorf("it restores %q, and says: %v", got, err)
+	}
+}
+
+func TestARestoreRestoresOrNamesEveryFileWhateverIsAway(t *testing.T) {
+	const files = 200
+	dir := t.TempDir()
+	for i := range files {
+		write(t, fmt.Sprintf("%s/%03d", dir, i), bytes.Repeat(fmt.Appendf(nil, "%03d ", i), smallFileBytes/3))
+	}
+	for _, offline := range []bool{false, true} {
+		a, m := newArchive()
+		a.timeout = time.Microsecond
+		f, _ := add(t, a, dir, "tree")
+		away := map[string]bool{"tree": true}
+		for i := 0; i < files && (i == 0 || offline); i++ {
+			away[contentAt(t, f, fmt.Sprintf("%03d", i)).names()[0]] = true
+		}
+		a.blocks = troubled{collection: m, get: func(name string) error {
+			if offline && (away[name] || !strings.Contains(name, "chunk")) {
+				return errors.Join(client.ErrRefused, client.ErrOffline)
+			} else if away[name] {
+				return client.ErrRefused
+			}
+			return nil
+		}}
+		a.chunks = a.blocks
+		out := t.TempDir()
+		err := f.Restore(t.Context(), out, RestoreOptions{})
+		got, named := len(snapshot(t, out)), strings.Count(fmt.Sprint(err), `restore "`)
+		if !errors.Is(err, client.ErrRefused) || named != len(away)-1 || got+named != files {
+			t.Errorf("%d files are restored and %d are named: %.300v", got, named, err)
+		}
+	}
+}
+
+func TestAFullDiskGetsEveryFileThatFits(t *testing.T) {
+	a, _ := newArchive()
+	dir, out := treeOf(t, "b/text", "c/text"), t.TempDir()
+	write(t, dir+"/a film", noise(2<<20))
+	f, _ := add(t, a, dir, "tree")
+	var crowdedOut sync.Once
+	syncFile = func(file *os.File) (err error) {
+		if info, _ := file.Stat(); info.Size() > 1<<20 {
+			err = unix.ENOSPC
+		} else if !info.IsDir() {
+			crowdedOut.Do(func() { err = unix.ENOSPC })
+		}
+		return err
+	}
+	defer func() { syncFile = (*os.File).Sync }()
+	err := f.Restore(t.Context(), out, RestoreOptions{})
+	if got := snapshot(t, out); len(got) != 4 || !strings.Contains(fmt.Sprint(err), `"a film"`) {
+		t.Errorf("it has restored %v: %v", got, err)
+	}
+}
+
+func TestADiskThatKeepsNoPermissionsGetsEveryFileOnce(t *testing.T) {
+	defer func() { chmod = (*os.File).Chmod }()
+	for _, refusal := range []error{nil, unix.EPERM} {
+		a, _ := newArchive()
+		f, _ := add(t, a, treeOf(t, "a", "b/c"), "tree")
+		chmod = func(file *os.File, _ fs.FileMode) error { return errors.Join(file.Chmod(0o777), refusal) }
+		out := t.TempDir()
+		for _, want := range []int64{f.Bytes, 0} {
+			var progress Progress
+			err := f.Restore(t.Context(), out, RestoreOptions{Progress: &progress})
+			if got := snapshot(t, out); !errors.Is(err, refusal) || len(got) != 3 || progress.Moved.Load() != want {
+				t.Errorf("it has fetched %d bytes, and restored %v: %v", progress.Moved.Load(), got, err)
+			}
+		}
+	}
+}
+
+func TestAFolderThatOnlyLeadsToAPathIsGivenNoAttributes(t *testing.T) {
+	a, _ := newArchive()
+	dir, out, then := treeOf(t, "shared/mine"), treeOf(t, "shared/theirs"), time.Unix(1e9, 0)
+	check(t, os.Chtimes(dir+"/shared", then, then))
+	f, _ := add(t, a, dir, "tree")
+	check(t, f.Restore(t.Context(), out, RestoreOptions{Path: "shared/mine"}))
+	if info, err := os.Stat(out + "/shared"); err != nil || info.ModTime().Equal(then) {
+		t.Errorf("the folder, which may be another user's, has been given the stored time: %v", err)
+	}
+}
+
+func TestARestoreMendsAFractionOfASecond(t *testing.T) {
+	a, _ := newArchive()
+	dir, exact := treeOf(t, "page"), time.Unix(1e9, 9e8)
+	check(t, os.Chtimes(dir+"/page", exact, exact))
+	f, _ := add(t, a, dir, "tree")
+	check(t, os.Chtimes(dir+"/page", exact, time.Unix(1e9, 0)))
+	check(t, f.Restore(t.Context(), dir, RestoreOptions{}))
+	if info, err := os.Stat(dir + "/page"); err != nil || !info.ModTime().Equal(exact) {
+		t.Errorf("the file has the time %v: %v", info.ModTime(), err)
 	}
 }

@@ -131,3 +131,5 @@ These were fixed after `df229703`:
 - [archive-303](bugs/archive-303.md): A home that was not mounted read as an empty collection
 - [archive-304](bugs/archive-304.md): `add` published what it should have left out or refused
 - [archive-305](bugs/archive-305.md): A blocked pipe hung a node or a command, through SIGTERM
+- [archive-306](bugs/archive-306.md): One failure ended a whole `restore`
+- [archive-307](bugs/archive-307.md): `restore` misjudged whether a file was right already
