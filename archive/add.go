@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/sync/semaphore"
+
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/proof"
@@ -99,9 +101,9 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 
 	m := Manifest{Date: last.Date, Title: cmp.Or(o.Title, last.Title), Note: cmp.Or(o.Note, last.Note), space: last.space}
 	room := <-asked
-	err = a.checkRoom(ctx, room, total, func() (int64, error) {
+	spare, err := a.checkRoom(ctx, room, total, func() (int64, error) {
 		trial := m
-		return a.upload(ctx, tree, &trial, AddOptions{DryRun: true, Resend: o.Resend, Progress: new(Progress)})
+		return a.upload(ctx, tree, &trial, &slack{tight: true}, AddOptions{DryRun: true, Resend: o.Resend, Progress: new(Progress)})
 	})
 	if err != nil {
 		return nil, err
@@ -114,7 +116,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		go func() { listed <- a.enlist(ctx, name) }()
 	}
 
-	if _, err := a.upload(ctx, tree, &m, o); err != nil {
+	if _, err := a.upload(ctx, tree, &m, spare, o); err != nil {
 		return nil, err
 	} else if f.Manifest = m; o.DryRun {
 		return f, nil
@@ -151,8 +153,8 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 
 // upload stores the chunks of a tree, and gives m their root and counts.
 // It returns what the new chunks count against a quota, with their manifest if there are any.
-func (a *Archive) upload(ctx context.Context, tree *diskTree, m *Manifest, o AddOptions) (charged int64, err error) {
-	u := &uploader{AddOptions: o, archive: a, space: m.space, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
+func (a *Archive) upload(ctx context.Context, tree *diskTree, m *Manifest, spare *slack, o AddOptions) (charged int64, err error) {
+	u := &uploader{AddOptions: o, archive: a, space: m.space, spare: spare, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
 	w := newTreeWriter(u.save)
 	if err = tree.copyTo(u.uploads.ctx, w, o); err == nil {
 		m.root, err = w.finish()
@@ -225,6 +227,7 @@ type uploader struct {
 	AddOptions
 	archive *Archive
 	space   Space
+	spare   *slack
 	uploads transfers
 	sent    *recent.Map[proof.Hash, bool]
 	charged atomic.Int64 // what the chunks that were sent count against a quota
@@ -249,7 +252,14 @@ func (u *uploader) save(chunk []byte, isContent bool) (blob, error) {
 // upload stores a chunk under the first of its names whose cohort takes it in good time.
 func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *share) error {
 	a := u.archive
+	if u.spare.tight && !u.Resend && a.hasAnywhere(ctx, b.ChunkID, stored) {
+		share.finish()
+		return nil
+	}
+	cost := int64(len(stored)) + client.RevisionOverheadBytes
+	turn := semaphore.NewWeighted(1) // for the one write that the check of the quota has allowed for
 	moved, salt, err := hedge(ctx, &a.writes, b.names(), func(ctx context.Context, salt int, name string, alive func()) (bool, error) {
+		started := time.Now()
 		var newest *client.Block
 		if !u.Resend {
 			newest = a.newestProof(ctx, a.chunks, name)
@@ -259,6 +269,12 @@ func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *sha
 		} else if u.DryRun {
 			return true, nil
 		}
+		hasTurn := turn.TryAcquire(1)
+		if !hasTurn && !u.spare.spend(cost) {
+			if hasTurn = turn.Acquire(ctx, 1) == nil; !hasTurn {
+				return false, context.Cause(ctx)
+			}
+		}
 		// Members mend a lost revision from a new one that has the same bytes.
 		if newest != nil && !newest.Kept && contentOf(newest) != proof.ContentRoot(stored) {
 			u.Progress.Unmended.Add(1)
@@ -267,6 +283,12 @@ func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *sha
 			alive()
 			share.advance(int(int64(bytes) * b.size / int64(len(stored))))
 		}})
+		if errors.Is(err, client.ErrStewards) && !a.writes.aliveSince(started) {
+			return true, hopeless{err}
+		}
+		if passing(err) && hasTurn {
+			turn.Release(1)
+		}
 		if passing(err) && salt+1 < salts {
 			a.pause(ctx, salt+1) // the cause may be our own line, and the next cohort no better
 		}
@@ -277,7 +299,7 @@ func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *sha
 	}
 	if moved {
 		u.Progress.Moved.Add(share.size)
-		u.charged.Add(int64(len(stored)) + client.RevisionOverheadBytes)
+		u.charged.Add(cost)
 	}
 	if salt > 0 {
 		u.Progress.Diverted.Add(1)

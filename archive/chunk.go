@@ -226,3 +226,14 @@ func (a *Archive) has(ctx context.Context, name string, b *client.Block, hash pr
 	_, _, err := a.inRevision(ctx, name, hash, client.GetOptions{Revision: b.Revision})
 	return err == nil
 }
+
+// hasAnywhere reports whether a chunk is kept under any of its names.
+func (a *Archive) hasAnywhere(ctx context.Context, id ChunkID, stored []byte) bool {
+	found, _, _ := hedge(ctx, &a.reads, id.names(), func(ctx context.Context, _ int, name string, _ func()) (bool, error) {
+		if a.has(ctx, name, a.newestProof(ctx, a.chunks, name), id.Hash, stored) {
+			return true, nil
+		}
+		return false, client.ErrRefused // it is not known to be absent
+	})
+	return found
+}

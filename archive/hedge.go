@@ -42,15 +42,20 @@ func (p *pace) aliveSince(t time.Time) bool {
 	return p.last.After(t)
 }
 
-// untilLate returns how much longer a transfer may show no life.
-func (p *pace) untilLate(started time.Time) time.Duration {
+// untilLate returns how much longer a transfer may show no life. With nothing to compare it with, it is late only if another has failed.
+func (p *pace) untilLate(started time.Time, afterFailure bool) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.oldest == 0 {
+	if p.oldest == 0 && !afterFailure {
 		return leastPatience
 	}
 	return time.Until(started.Add(leastPatience + lateFactor*p.oldest))
 }
+
+// hopeless marks a failure that no other name can mend.
+type hopeless struct{ error }
+
+func (h hopeless) Unwrap() error { return h.error }
 
 // hedge tries a chunk's names in turn, and goes on to the next when one fails or is late. It returns
 // the first success and its salt. The error is client.ErrAbsent only if that was the answer for every name.
@@ -72,7 +77,7 @@ func hedge[T any](ctx context.Context, p *pace, names []string, try func(ctx con
 		}
 		salt, started := begun, time.Now()
 		begun, latest = begun+1, started
-		timer.Reset(p.untilLate(started))
+		timer.Reset(p.untilLate(started, passing(err)))
 		go func() {
 			value, err := try(ctx, salt, names[salt], func() { p.note(started) })
 			if err == nil {
@@ -85,14 +90,14 @@ func hedge[T any](ctx context.Context, p *pace, names []string, try func(ctx con
 	for ended := 0; ended < begun; {
 		select {
 		case <-timer.C:
-			if wait := p.untilLate(latest); wait > 0 {
+			if wait := p.untilLate(latest, passing(err)); wait > 0 {
 				timer.Reset(wait)
 			} else {
 				next()
 			}
 		case o := <-outcomes:
 			absent := errors.Is(o.err, client.ErrAbsent)
-			if !absent && !passing(o.err) {
+			if _, final := errors.AsType[hopeless](o.err); final || !absent && !passing(o.err) {
 				return o.value, o.salt, o.err
 			}
 			if err == nil || errors.Is(err, client.ErrAbsent) && (!absent || errors.Is(o.err, client.ErrGap)) {

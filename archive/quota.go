@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"fmt"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -68,19 +70,20 @@ func mostNeeded(tree Counts) int64 {
 }
 
 // checkRoom refuses an Add that would not fit. Weigh goes through the whole tree to find out what it needs, so it is called only in doubt.
-func (a *Archive) checkRoom(ctx context.Context, r room, tree Counts, weigh func() (int64, error)) error {
+// It returns what the quota has to spare.
+func (a *Archive) checkRoom(ctx context.Context, r room, tree Counts, weigh func() (int64, error)) (*slack, error) {
 	if most := mostNeeded(tree); r.fits(most) && !r.mayMislead(most) {
-		return nil
+		return r.slack(most, false), nil
 	}
 	needed, err := weigh()
 	if err != nil || needed == 0 {
-		return err
+		return r.slack(0, true), err
 	}
 	// A refusal waits for a new count too, if it is the count that stands in the way: something may just have been pruned.
 	for needed < r.QuotaBytes && r.mayMislead(needed) && time.Since(r.since) < recountWait {
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		case <-time.After(recountPause):
 		}
 		if newer := a.askRoom(ctx); newer.unknown == nil {
@@ -88,7 +91,25 @@ func (a *Archive) checkRoom(ctx context.Context, r room, tree Counts, weigh func
 		}
 	}
 	if !r.fits(needed) {
-		return &QuotaError{r.Usage, needed}
+		return nil, &QuotaError{r.Usage, needed}
 	}
-	return nil
+	return r.slack(needed, true), nil
 }
+
+// A slack is what an Add may spend on writing a chunk under several names at once, each of which counts against the quota.
+type slack struct {
+	bytes atomic.Int64
+	tight bool // the tree may fit only because some of it is there already
+}
+
+// slack gives half of what the Add would leave, so that the collection stays writable.
+func (r room) slack(needed int64, tight bool) *slack {
+	s := &slack{tight: tight}
+	if s.bytes.Store((r.QuotaBytes - r.Bytes - needed - needed/100) / 2); r.QuotaBytes == 0 {
+		s.bytes.Store(math.MaxInt64)
+	}
+	return s
+}
+
+// spend reports whether so many bytes were left. Once it has said no, it always does.
+func (s *slack) spend(bytes int64) bool { return s.bytes.Add(-bytes) >= 0 }
