@@ -134,3 +134,4 @@ These were fixed after `df229703`:
 - [archive-306](bugs/archive-306.md): One failure ended a whole `restore`
 - [archive-307](bugs/archive-307.md): `restore` misjudged whether a file was right already
 - [archive-308](bugs/archive-308.md): A stall during an `add` spent the quota, or took minutes to fail
+- [archive-309](bugs/archive-309.md): No home could be made on a disk without hard links

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // WriteFile replaces the file at path, making its folder if need be. On return
@@ -31,7 +32,36 @@ func writing(data []byte) func(io.WriterAt) error {
 // CreateFile is WriteFile for a file that must not be replaced. Of several
 // processes that race, one wins and the others get fs.ErrExist.
 func CreateFile(path string, data []byte, perm fs.FileMode) error {
-	return install(path, writing(data), perm, os.Link)
+	return install(path, writing(data), perm, placeNew)
+}
+
+// link is replaced by tests.
+var link = os.Link
+
+// placeNew gives a file a name that nothing has. On a disk without hard links, such as exFAT, those who race take turns by a lock on the folder.
+func placeNew(from, to string) error {
+	if err := link(from, to); !isBeyondDisk(err) {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(to))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
+		return &fs.PathError{Op: "lock", Path: dir.Name(), Err: err}
+	}
+	if _, err := os.Lstat(to); err == nil {
+		return &fs.PathError{Op: "create", Path: to, Err: fs.ErrExist}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.Rename(from, to)
+}
+
+// isBeyondDisk reports whether an error is how a disk says that it has no such thing as a hard link or permissions.
+func isBeyondDisk(err error) bool {
+	return errors.Is(err, syscall.EPERM) || errors.Is(err, errors.ErrUnsupported)
 }
 
 func install(path string, write func(io.WriterAt) error, perm fs.FileMode, place func(from, to string) error) error {
@@ -44,7 +74,10 @@ func install(path string, write func(io.WriterAt) error, perm fs.FileMode, place
 		return err
 	}
 	defer os.Remove(f.Name())
-	if err := errors.Join(write(f), f.Chmod(perm), f.Sync(), f.Close()); err != nil {
+	if err = f.Chmod(perm); isBeyondDisk(err) {
+		err = nil // it was made as private as this disk allows
+	}
+	if err := errors.Join(err, write(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	if err := place(f.Name(), path); err != nil {
