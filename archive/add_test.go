@@ -501,7 +501,7 @@ func (q quarterDown) Put(ctx context.Context, name string, data []byte, o client
 func TestAThousandChunksAreSavedWhileAQuarterOfTheCohortsAreStalled(t *testing.T) {
 	a, m := newArchive()
 	a.chunks, a.timeout = quarterDown{m}, 50*time.Millisecond
-	u := &uploader{AddOptions: AddOptions{Progress: new(Progress)}, archive: a}
+	u := &uploader{AddOptions: AddOptions{Progress: new(Progress)}, archive: a, spare: room{}.slack(0, false)}
 	for i := range 1000 {
 		data := fmt.Append(nil, "sheet ", i)
 		b := blob{size: int64(len(data)), ChunkID: ChunkID{Space{1}, proof.ContentRoot(data)}}

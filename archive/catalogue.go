@@ -304,6 +304,8 @@ func (a *Archive) AddedAmong(ctx context.Context, names []string) ([]string, err
 		switch {
 		case len(added) > 0:
 			return added, nil
+		case c.gap && !c.unconfirmed && err == nil:
+			return nil, errListWrittenOff
 		case c.gap && ctx.Err() == nil && a.hasAllThatIsLeft(c):
 			return nil, errors.Join(errListGap, err)
 		case err != nil:
@@ -316,7 +318,10 @@ func (a *Archive) AddedAmong(ctx context.Context, names []string) ([]string, err
 	}
 }
 
-var errListGap = fmt.Errorf("%w: the list of folders may have lost names", client.ErrRefused)
+var (
+	errListGap        = fmt.Errorf("%w: the list of folders may have lost names", client.ErrRefused)
+	errListWrittenOff = fmt.Errorf("%w for good", errListGap)
+)
 
 // hasAllThatIsLeft reports whether nothing but gaps casts doubt on c, and none that may yet heal hides a revision which this client has seen.
 func (a *Archive) hasAllThatIsLeft(c catalogue) bool {

@@ -148,10 +148,17 @@ func (a *Archive) checkHidden(ctx context.Context, name string, left proof.Revis
 	switch neverAdded := !added && err == nil; {
 	case neverAdded && seen.After(left):
 		return fmt.Errorf("%w: revision %v of %q is missing, and is not in the list of folders; %w", ErrWouldReplace, seen, name, client.ErrGap)
+	case errors.Is(err, errListWrittenOff) && a.isWrittenOff(ctx, name): // no trace of a folder is left, and nobody looks for one
 	case !neverAdded && slight:
 		return fmt.Errorf("%w: what is to be added is empty or only one file, and %q may hold a folder with more; %w", ErrWouldReplace, name, client.ErrGap)
 	}
 	return nil
+}
+
+// isWrittenOff reports whether the cohort confirms what is left of a name that has a gap, which it does only after the write-off.
+func (a *Archive) isWrittenOff(ctx context.Context, name string) bool {
+	left, err := a.get(ctx, a.chunks, name, client.GetOptions{NoBytes: true})
+	return errors.Is(err, client.ErrAbsent) || err == nil && confirmed(left)
 }
 
 // commit saves a manifest, on condition that its base is still the newest revision. If a rival has saved the same tree,

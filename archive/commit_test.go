@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -335,5 +336,19 @@ func TestABlockIsNotPutOverAFolder(t *testing.T) {
 				t.Errorf("with %T it gives %v, want %v", a.chunks, err, want)
 			}
 		}
+	}
+}
+
+func TestAFolderThatIsAddedDuringAPutIsNotReplaced(t *testing.T) {
+	if knownbug.Open(t, "archive-310", "the block has replaced the folder") {
+		return
+	}
+	a, m := newArchive()
+	_, _, err := a.PutBlock(t.Context(), "tree", func() (*client.Block, error) {
+		add(t, a, treeOf(t, "page"), "tree")
+		return m.save("tree", "a block", 1)
+	})
+	if string(m.revisions["tree"][0].Data) == "a block" {
+		t.Errorf("the block has replaced the folder, and the put gives %v", err)
 	}
 }
