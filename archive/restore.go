@@ -25,6 +25,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/wire"
 )
 
 // RestoreOptions are the choices of [Folder.Restore]. The zero value will do.
@@ -78,7 +79,9 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	if r.unset > 0 {
 		r.missed = append(r.missed, fmt.Errorf("%d files or folders are in place, but could not be given their permissions or times: %w", r.unset, r.firstUnset))
 	}
-	if r.misses > 0 {
+	if errors.Is(context.Cause(r.network), errNetworkGone) {
+		return fmt.Errorf("%w\n%w, and %d files or folders are missing", errors.Join(r.missed...), errNetworkGone, r.misses)
+	} else if r.misses > 0 {
 		return fmt.Errorf("%w\n%d files or folders could not be had or put in place, and the rest are restored", errors.Join(r.missed...), r.misses)
 	}
 	return errors.Join(r.missed...)
@@ -147,7 +150,10 @@ func (r *restorer) finishDirs() {
 	finish := func(path string, d *enteredDir) {
 		dir, err := r.root.Open(path)
 		if err == nil {
-			if d != nil {
+			if d != nil && d.found {
+				_ = setTime(r.root, path, d.modified) // it was not asked for, and may be another user's
+				err = r.setAttributes(dir, path, d.perm, time.Time{})
+			} else if d != nil {
 				err = r.setAttributes(dir, path, d.perm, d.modified)
 			}
 			err = errors.Join(err, syncDir(dir))
@@ -506,7 +512,7 @@ func (r *restorer) checkNetwork() {
 	var probes sync.WaitGroup
 	for range networkProbes {
 		probes.Go(func() {
-			if _, err := a.get(ctx, a.chunks, reservedPrefix+rand.Text(), client.GetOptions{NoBytes: true}); !errors.Is(err, client.ErrOffline) {
+			if _, err := a.get(ctx, a.chunks, reservedPrefix+rand.Text(), client.GetOptions{NoBytes: true}); showsLife(err) {
 				heard()
 			}
 		})
@@ -514,8 +520,15 @@ func (r *restorer) checkNetwork() {
 	if probes.Wait(); ctx.Err() != nil || a.reads.aliveSince(lately) {
 		r.answered = time.Now()
 	} else {
-		r.hangUp(fmt.Errorf("%w: %w", client.ErrRefused, client.ErrOffline))
+		r.hangUp(errNetworkGone)
 	}
+}
+
+var errNetworkGone = fmt.Errorf("%w: the network no longer answers", client.ErrRefused)
+
+// showsLife reports whether the outcome of a read shows that somebody has answered.
+func showsLife(err error) bool {
+	return !passing(err) || slices.ContainsFunc([]error{client.ErrGap, client.ErrCohort, client.ErrStewards, wire.ErrBusy}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // networkProbes is how many names checkNetwork asks for. Each falls in some cohort by chance.
@@ -545,7 +558,7 @@ func (r *restorer) dir(e Entry) error {
 }
 
 // passThrough enters a folder that only leads to what was asked for. If it is there already it keeps its
-// permissions and is given no time, and nothing else in its place is removed or followed.
+// permissions, and nothing else in its place is removed or followed.
 func (r *restorer) passThrough(e Entry) error {
 	if err := r.checkName(e.Path); err != nil {
 		return err
@@ -556,7 +569,7 @@ func (r *restorer) passThrough(e Entry) error {
 	} else if !info.IsDir() {
 		return fmt.Errorf("restore %q: %w", e.Path, errInTheWay)
 	}
-	e.Perm, e.Modified = info.Mode(), time.Time{}
+	e.Perm = info.Mode()
 	if err = r.enter(e); err == nil {
 		r.entered[keyOf(e.Path)].found = true
 	}

@@ -673,14 +673,21 @@ func TestADiskThatKeepsNoPermissionsGetsEveryFileOnce(t *testing.T) {
 	}
 }
 
-func TestAFolderThatOnlyLeadsToAPathIsGivenNoAttributes(t *testing.T) {
+func TestAnotherUsersFolderStopsNoRestore(t *testing.T) {
 	a, _ := newArchive()
-	dir, out, then := treeOf(t, "shared/mine"), treeOf(t, "shared/theirs"), time.Unix(1e9, 0)
-	check(t, os.Chtimes(dir+"/shared", then, then))
+	dir, out := treeOf(t, "early/page", "shared/mine"), treeOf(t, "shared/theirs")
+	check(t, errors.Join(os.Chmod(out+"/shared", 0o777), os.Chmod(dir+"/shared", 0o750)))
 	f, _ := add(t, a, dir, "tree")
+	chmod = func(file *os.File, perm fs.FileMode) error {
+		if strings.HasSuffix(file.Name(), "shared") {
+			return unix.EPERM
+		}
+		return file.Chmod(perm)
+	}
+	defer func() { chmod = (*os.File).Chmod }()
 	check(t, f.Restore(t.Context(), out, RestoreOptions{Path: "shared/mine"}))
-	if info, err := os.Stat(out + "/shared"); err != nil || info.ModTime().Equal(then) {
-		t.Errorf("the folder, which may be another user's, has been given the stored time: %v", err)
+	if err := f.Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, unix.EPERM) || snapshot(t, out)["/early"] != snapshot(t, dir)["/early"] {
+		t.Errorf("a whole restore gives %v, and leaves %v", err, snapshot(t, out))
 	}
 }
 

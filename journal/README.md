@@ -44,6 +44,7 @@ A bug's name gives the area or the check in which it was found.
 Most of these were tried in vain, or only in part. Each file says what was tried, or that nothing was, and [the README](../README.md#known-issues) says what to do meanwhile.
 
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
+- [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
 - [store-19](bugs/store-19.md): An owner can publish any number of proofs that it has kept back, though its quota is spent

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** Every error that was not on a short list was fatal, and one cohort's silence was taken for that of the network.
 
-**Fix.** Only an interruption or a malformed folder ends a restore. If nobody answers for any of 16 random names, it stops fetching, and names the rest. What meets a full disk is tried again alone. A file whose attributes are refused is kept, and the exit code is 1. A folder that only leads to `--path` is left as it is.
+**Fix.** Only an interruption or a malformed folder ends a restore. If nobody answers for any of 16 random names, it stops fetching, and names the rest. What meets a full disk is tried again alone. A file whose attributes are refused is kept, and the exit code is 1. A folder that only leads to `--path` may refuse them.
 
 **Cost.** A restore takes longer to fail while a part of the network answers, and fetches a file that does not fit twice.
 
-**Test.** `TestARestoreRestoresOrNamesEveryFileWhateverIsAway`, `TestAFullDiskGetsEveryFileThatFits`, `TestADiskThatKeepsNoPermissionsGetsEveryFileOnce` and `TestAFolderThatOnlyLeadsToAPathIsGivenNoAttributes` in `archive`.
+**Test.** `TestARestoreRestoresOrNamesEveryFileWhateverIsAway`, `TestAFullDiskGetsEveryFileThatFits`, `TestADiskThatKeepsNoPermissionsGetsEveryFileOnce` and `TestAnotherUsersFolderStopsNoRestore` in `archive`.
