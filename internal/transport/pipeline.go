@@ -35,6 +35,8 @@ const (
 	slowIdleTimeout = 3 * idleTimeout
 	// A stream on which calls time out, and on which nothing at all has come for deafAfter, is given no more calls.
 	deafAfter = stallTimeout / 2
+	// After quietAfter, which is a long round trip with a packet lost, the node's other connections are tried. That closes nothing.
+	quietAfter = time.Second
 	// Calls time out in batches, up to timeoutSlack late.
 	timeoutSlack = 10 * time.Millisecond
 )
@@ -79,6 +81,7 @@ type pipeline struct {
 	used        time.Time
 	silentSince time.Time // when the first call was made after anything last came; zero if there is none
 	doubted     bool
+	comparedAt  time.Time   // when the node's other connections were last tried
 	timer       *time.Timer // serves every call's deadline, and idleness
 	alarm       time.Time   // when it fires
 
@@ -277,8 +280,19 @@ func (l *pipeline) expire() {
 	}
 	deaf := len(overdue) > 0 && l.stream != nil && !l.doubted && !l.silentSince.IsZero() && now.Sub(l.silentSince) >= deafAfter
 	l.doubted = l.doubted || deaf
+	quiet := len(overdue) > 0 && l.stream != nil && !l.silentSince.IsZero() && now.Sub(l.silentSince) >= quietAfter && l.comparedAt.Before(l.silentSince)
+	if quiet {
+		l.comparedAt = now
+	}
 	l.mu.Unlock()
 
+	if quiet {
+		l.node.workers.do(func() {
+			if l.node.host.FindBetter(l.stream) {
+				l.node.retirePipelines(l.key.id)
+			}
+		})
+	}
 	if deaf { // the calls that it still has may yet be answered, so it ends only when it is idle
 		l.node.workers.do(func() {
 			l.node.host.Doubt(l.stream)

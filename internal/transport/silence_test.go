@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -149,9 +148,6 @@ func TestAWriteWhoseDialIsRefusedFindsTheLiveOneOfTwoConnections(t *testing.T) {
 // A write begins with a request of the class of reads, which goes on the stream that an earlier read has left open.
 func TestAnOpenStreamOnADeadConnectionGivesWayToALiveOne(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "transport-230", "all the requests of 8 s failed") {
-		return
-	}
 	var dying tunnel
 	c, key := start(t, Config{Listen: []string{anyTCP}, StreamsOnly: true}, library), proof.NewSecret()
 	member := proof.Contact{ID: key.Key(), Addrs: []string{"/ip4/127.0.0.1/tcp/1"}}

@@ -35,6 +35,7 @@ import (
 	ma "github.com/multiformats/go-multiaddr"
 	"golang.org/x/time/rate"
 
+	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/direct"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -88,6 +89,8 @@ type Config struct {
 
 // A Host is one node's end of its connections. It is safe for concurrent use.
 type Host struct {
+	preferred *recent.Map[proof.Key, preference] // see FindBetter
+
 	config  Config
 	gate    *gate
 	dials   dialLimiter
@@ -116,7 +119,7 @@ func protocolOf(class wire.Class) protocol.ID { return protocol.ID("/lanternpost
 
 // New starts a host.
 func New(c Config) (*Host, error) {
-	h := &Host{config: c, noRelay: rate.Sometimes{Interval: surveyInterval}}
+	h := &Host{preferred: recent.New[proof.Key, preference](256), config: c, noRelay: rate.Sometimes{Interval: surveyInterval}}
 	h.found.Store(new(whereabouts))
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if err := h.assemble(); err != nil {
@@ -289,6 +292,11 @@ func (h *Host) openConnected(id proof.Key, class wire.Class) Stream {
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
+	if p, ok := h.preferred.Get(id); ok && time.Now().Before(p.until) {
+		if s, err := p.conn.NewStream(network.WithAllowLimitedConn(ctx, "relayed")); err == nil {
+			return abruptStream{eager(s, protocolOf(class))}
+		}
+	}
 	s, err := h.libp2p.NewStream(network.WithAllowLimitedConn(network.WithNoDial(ctx, "connected"), "relayed"), peerID(id), protocolOf(class))
 	if err != nil {
 		return nil

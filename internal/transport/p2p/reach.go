@@ -132,12 +132,13 @@ func (h *Host) dial(c proof.Contact) error {
 
 // dialUnrelayed dials a node even if there is a relayed connection with it. The swarm panics if it is closed while it
 // chooses the addresses for such a dial. So the dial is never abandoned, and Close makes it fail and waits for that.
+// It ends by the timeout of each address, since one for the whole would abandon it on a machine that had stalled.
 func (h *Host) dialUnrelayed(ctx context.Context, from *swarm.Swarm, id peer.ID) error {
 	if !h.dialling.TryRLock() {
 		return net.ErrClosed
 	}
 	defer h.dialling.RUnlock()
-	ctx = network.WithDialPeerTimeout(network.WithForceDirectDial(context.WithoutCancel(ctx), "unrelayed"), dialTimeout)
+	ctx = network.WithDialPeerTimeout(network.WithForceDirectDial(context.WithoutCancel(ctx), "unrelayed"), time.Hour)
 	_, err := from.DialPeer(ctx, id)
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/protocol/autonatv2"
 	ma "github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
@@ -157,4 +158,37 @@ func TestHostClosesAtOnceAndSafelyWhileItDials(t *testing.T) {
 			t.Fatal("the dials ran until they timed out")
 		}
 	}
+}
+
+// A stallingTransport claims every address, but only once it has been released.
+type stallingTransport struct {
+	transport.Transport
+	asked    func()
+	released chan struct{}
+}
+
+func (s *stallingTransport) CanDial(ma.Multiaddr) bool { s.asked(); <-s.released; return true }
+func (s *stallingTransport) Protocols() []int          { return []int{ma.P_UDP} }
+func (s *stallingTransport) Proxy() bool               { return true }
+
+// On a starved machine, the swarm may still be choosing a dial's addresses after dialTimeout. Closing it then can panic.
+func TestHostClosesSafelyWhileADialIsStalled(t *testing.T) {
+	t.Parallel()
+	h, err := New(Config{Identity: proof.NewSecret(), Log: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	stalled, asked := context.WithCancel(t.Context())
+	stalling := &stallingTransport{asked: asked, released: make(chan struct{})}
+	must(t, h.swarm.AddTransport(stalling))
+	id := peerID(proof.NewSecret().Key())
+	h.swarm.Peerstore().AddAddr(id, ma.StringCast("/ip4/127.0.0.1/udp/1"), time.Hour)
+	ended := make(chan error, 1)
+	go func() { ended <- h.dialUnrelayed(t.Context(), h.swarm, id) }()
+	<-stalled.Done()
+	select {
+	case err := <-ended:
+		t.Errorf("the dial was abandoned, so Close would not have waited for the swarm: %v", err)
+	case <-time.After(dialTimeout + time.Second/4):
+	}
+	close(stalling.released)
+	must(t, h.Close())
 }

@@ -115,7 +115,7 @@ func (h *Host) reserve(former []proof.Contact) (relays []proof.Contact) {
 			h.config.Log.Debug("no place on a relay", "relay", c.ID.Short(), "err", err)
 			continue
 		}
-		if relays, circuits = append(relays, c), append(circuits, via...); len(relays) == relaysWanted {
+		if relays, circuits = append(relays, c), slices.Concat(circuits, h.stillInUse(c.ID, via), via); len(relays) == relaysWanted {
 			break
 		}
 	}
@@ -127,6 +127,18 @@ func (h *Host) reserve(former []proof.Contact) (relays []proof.Contact) {
 	}
 	h.announce(whereabouts{circuits: circuits})
 	return relays
+}
+
+// stillInUse returns the announced circuit, unless it is among via, at whose address the host is connected with a relay.
+// A place is renewed over that connection, so nothing has shown that a new address for the relay is true.
+func (h *Host) stillInUse(relay proof.Key, via []ma.Multiaddr) []ma.Multiaddr {
+	for _, conn := range h.swarm.ConnsToPeer(peerID(relay)) {
+		used := circuitsVia(proof.Contact{ID: relay, Addrs: []string{conn.RemoteMultiaddr().String()}})
+		if len(used) > 0 && slices.ContainsFunc(h.found.Load().circuits, used[0].Equal) && !slices.ContainsFunc(via, used[0].Equal) {
+			return used
+		}
+	}
+	return nil
 }
 
 func (h *Host) reserveAt(relay proof.Contact) error {

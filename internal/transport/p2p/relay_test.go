@@ -20,7 +20,6 @@ import (
 	"github.com/libp2p/go-msgio/pbio"
 	ma "github.com/multiformats/go-multiaddr"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -257,9 +256,6 @@ func TestAReaderWithOnlyIPv4ReachesAHiddenPeerWhoseRelayHasIPv6Too(t *testing.T)
 
 // Nothing signs the addresses in a route that a neighbour brings, and a place is renewed over the connection that is open already.
 func TestAFalseAddressDoesNotReplaceARelaysWorkingOne(t *testing.T) {
-	if knownbug.Open(t, "outside-170", "it announces only") {
-		return
-	}
 	_, relay := startPeer(t, proof.NewSecret())
 	known := []proof.Contact{relay}
 	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return known }})
