@@ -156,6 +156,8 @@ func (r *read) review(c *claim, f *fetch.Fetch) (wake time.Time) {
 		s := r.source(g.to.ID)
 		switch silentAt := r.silentAt(s, g.at); {
 		case g.answer != nil, s.claim == c && s.head.Held:
+		case slices.ContainsFunc(r.parked, func(a rpc.Answer) bool { return a.Request == g.request && a.From.ID == g.to.ID }):
+			f.WriteOff(g.request) // no charter seats that peer, so its answer may never be taken
 		case s.head == nil && g.request == s.query: // it may be sending a long copy, so to ask another is a hedge
 		case s.head == nil && s.err == nil && !s.Silent && now.Sub(s.HeardAt) < warmFor: // its head is more likely lost than it is dead
 		case s.head == nil && s.err == nil && now.Before(silentAt):

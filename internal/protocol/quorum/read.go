@@ -454,9 +454,15 @@ func (r *read) overloaded() bool {
 }
 
 func (r *read) doubt() string {
+	lacksBytes := r.tally.Best().Revision().After(r.tally.Served().Revision())
+	for f := range r.fetches {
+		if r.link.Err() != nil && f.Waiting() && (lacksBytes || r.heard >= r.genesis.Threshold) {
+			return "the call ended while the block was still being fetched"
+		}
+	}
 	ch := &r.route.Charter
 	switch {
-	case r.tally.Best().Revision().After(r.tally.Served().Revision()):
+	case lacksBytes:
 		return fmt.Sprintf("revision %v is proven, but nobody serves its bytes", r.tally.Best().Revision())
 	case r.overloaded():
 		return "the cohort is overloaded"

@@ -2,6 +2,7 @@ package quorum_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,4 +164,24 @@ func TestARevisionThatAClientHasSeenIsAbsentOnlyOnceItIsPruned(t *testing.T) {
 
 	write(func(change *proof.Change) { change.Conditional, change.Parent, change.KeepFrom = true, later, later })
 	expect(lost, lost, quorum.ErrNoRevision)
+}
+
+func TestAReadThatRunsOutOfTimeInAFetchDoesNotSayThatNobodyServesTheBytes(t *testing.T) {
+	for _, size := range []int{100, 900_000} {
+		c := newLiveCohort(t)
+		c.save(t, "atlas", make([]byte, size))
+		for seat := range c.members {
+			c.fronts[c.id(seat)] = func(_ wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				if reply := honest(); wire.ContentBytes(reply) > 0 {
+					c.after(2*time.Second, func() { respond(reply) })
+				} else {
+					respond(reply)
+				}
+			}
+		}
+		_, err := c.client().Read(&liveLink{c: c, end: c.now.Add(time.Second)}, quorum.Read{Block: c.block("atlas")})
+		if !errors.Is(err, quorum.ErrRefused) || !strings.Contains(err.Error(), "still being fetched") {
+			t.Errorf("%d bytes: %v", size, err)
+		}
+	}
 }

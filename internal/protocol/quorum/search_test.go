@@ -243,3 +243,35 @@ func TestPeersThatAGuideHasInventedCountForNothing(t *testing.T) {
 		}
 	}
 }
+
+// The answers of a peer that no charter seats are set aside, so a read must not wait for the copy that it asked of one.
+// More than f liars make that last: the true revision is not fetched while theirs may still come.
+func TestAReadDoesNotCountOnAFormerMemberThatGuidesStillName(t *testing.T) {
+	for turn := range 8 { // so that each peer is in turn the one that is asked for a copy
+		w := newWayfarer()
+		former := proof.Contact{ID: proof.Key{7, 7}, Addrs: []string{"former"}}
+		stale := hints(routeAt(w.cohort, "here"))
+		stale.Hints[6] = former
+		w.guides = slices.Repeat([]func() *wire.Located{func() *wire.Located { return stale }}, len(w.memory.Guides))
+		client, start := quorum.NewClient(w.net.Verifier(), 8, nil), w.net.Now.Std().Add(time.Duration(turn)*time.Microsecond)
+		client.Recall(&w.memory)
+		for _, peer := range stale.Hints {
+			client.Peers().Answered(peer.ID, start.Add(-farTrip), start)
+		}
+		link := rpctest.NewLink(start, time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch {
+			case to.ID == former.ID:
+				return new(wire.Head), farTrip
+			case rpc.Is[*wire.Locate](request) || w.cohort.Charter.Seat(to.ID) > 2:
+				return w.answer(to, request)
+			case rpc.Is[*wire.Query](request):
+				return &wire.Head{Revision: proof.Revision{Term: 99, Seq: 1}, Size: 1, Held: true}, farTrip - hop
+			}
+			return wire.Fail(wire.ErrMissing), farTrip
+		})
+		got, err := client.Read(link, quorum.Read{Block: w.newest.Proof.Proposal.Block()})
+		if took := link.Now().Sub(start); err != nil || got.Revision() != w.newest.Proof.Proposal.Revision || took > 10*farTrip {
+			t.Errorf("turn %d: the read took %v, and returned %v: %v", turn, took, got.Revision(), err)
+		}
+	}
+}
