@@ -17,7 +17,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | load | [at a server](load.md), [at a caller](calling-load.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md), [earlier figures](earlier-figures.md) |
 | operators | [one verdict, and true causes](verdict.md), [showing that a copy exists](holding.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
-| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [reviews](review.md) |
+| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [reviews](review.md), [the work that was set aside](set-aside.md) |
 
 ## Things that we built and deleted
 
@@ -62,8 +62,6 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
-- [outside-170](bugs/outside-170.md): A peer behind NAT can announce a false address for a relay that works
-- [transport-230](bugs/transport-230.md): A stream on a dead connection keeps a write from a live one for ten seconds
 - [transport-100](bugs/transport-100.md): While mute addresses never stop coming, a dial that needs over a second can starve
 - [transport-131](bugs/transport-131.md): The first moment of a flood can evict an honest reader, and get it refused
 - [transport-171](bugs/transport-171.md): A reader that begins with a flood, or is very slow, can be refused for some seconds
@@ -136,3 +134,11 @@ These were fixed after `df229703`:
 - [archive-307](bugs/archive-307.md): `restore` misjudged whether a file was right already
 - [archive-308](bugs/archive-308.md): A stall during an `add` spent the quota, or took minutes to fail
 - [archive-309](bugs/archive-309.md): No home could be made on a disk without hard links
+- [outside-170](bugs/outside-170.md): A peer behind NAT can announce a false address for a relay that works
+- [transport-230](bugs/transport-230.md): A stream on a dead connection keeps a write from a live one for ten seconds
+- [reads-400](bugs/reads-400.md): A read waits for a former member until its time is up
+- [reads-401](bugs/reads-401.md): A read that runs out of time says that nobody serves the bytes
+- [transport-400](bugs/transport-400.md): A node that is closed on a starved machine can panic in a dial
+- [outside-400](bugs/outside-400.md): The test of adjacent releases fails one run in eight
+- [outside-401](bugs/outside-401.md): The test of a copy from a lost term fails on a busy machine
+- [outside-402](bugs/outside-402.md): Tests could hide a new fault

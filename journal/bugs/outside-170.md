@@ -1,6 +1,6 @@
 # outside-170: A peer behind NAT can announce a false address for a relay that works
 
-Status: open. The fix of [outside-150](outside-150.md) brought it, and stays, because that bug lasted as long as the relay was kept and this one mends itself. Keeping an address while our own connection uses it would also keep one that only we can reach. A sound fix dials the new address before it is announced, or takes only signed addresses, and neither was built.
+Status: fixed. The fix of [outside-150](outside-150.md) had brought it.
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
@@ -8,8 +8,8 @@ Status: open. The fix of [outside-150](outside-150.md) brought it, and stays, be
 
 **Cause.** A place is renewed over the connection that is open, so a new address is never tried. The list includes the peer's routes. As we read the code, a liar who is first to bring a new charter chooses that route's addresses until the stewards' are fetched, and a renewal, which comes every 10 s, must fall in that time. The relay must be in that cohort, and have no true entry in the list. The list takes 1,024 peers from the directory, so that needs a larger network, or a directory that lacks the relay.
 
-**Meanwhile.** It hits a peer behind NAT that has a lying neighbour, which can be out of reach for a while after a new term begins, if both its relays are hit; try again, or forward its port.
+**Fix.** While its connection with a relay is at an address that it has announced, the peer goes on announcing that one, beside any new one. To keep only the old one could have kept one that nobody else can reach.
 
 **Cost.** None.
 
-**Test.** `TestAFalseAddressDoesNotReplaceARelaysWorkingOne` in `internal/transport/p2p`, which is marked as expected to fail. It gives the false list directly. No liar was run among real peers.
+**Test.** `TestAFalseAddressDoesNotReplaceARelaysWorkingOne` in `internal/transport/p2p`. It gives the false list directly. No liar was run among real peers.
