@@ -142,3 +142,10 @@ These were fixed after `df229703`:
 - [outside-400](bugs/outside-400.md): The test of adjacent releases fails one run in eight
 - [outside-401](bugs/outside-401.md): The test of a copy from a lost term fails on a busy machine
 - [outside-402](bugs/outside-402.md): Tests could hide a new fault
+- [outside-373](bugs/outside-373.md): The reading room told the holder of a receipt to wait for its stamp
+- [outside-374](bugs/outside-374.md): A preview joined lines that end in a carriage return
+- [outside-375](bugs/outside-375.md): The reading room showed a prune as a deletion, or as a new revision
+- [outside-376](bugs/outside-376.md): The reading room said that something was not there with no word of a gap
+- [outside-377](bugs/outside-377.md): The filter did not find a path that it had just shown
+- [outside-378](bugs/outside-378.md): Changed files were not compared if a link led to their folder
+- [outside-379](bugs/outside-379.md): The reading room and the dashboard named wrong causes

@@ -1,14 +1,14 @@
 // The account that the reader is given: what this browser checked, when the revision was saved, and what is only hearsay.
 
-import { type Chunks, type Path, type Proven, below, formatRevision, hex, makeReceipt } from "../verify/index.ts";
+import { type Chunks, type Path, type Proven, below, equal, formatRevision, makeReceipt } from "../verify/index.ts";
 import { type Child, day, field, fill, h, link, moment, p, save, soft } from "./dom.ts";
+import { doubts } from "./doubts.ts";
 import { download } from "./downloads.ts";
 import type { Edition, Gateway } from "./gateway.ts";
-import { type Page, gapNotice, section } from "./page.ts";
+import { type Page, section } from "./page.ts";
 import { type Place, linkTo, pinned } from "./place.ts";
 import { gatewayURL, genesis, memory, settings } from "./settings.ts";
 
-const caution = (headline: string, text: string) => h("p.caution", {}, h("b", {}, headline + " "), text);
 export const tick = (...children: Child[]) => h("li", {}, ...children);
 
 /** savedOn gives the day that the stewards vouch for. */
@@ -21,7 +21,7 @@ export function whenSaved({ notBefore, notAfter }: Proven, writersDate?: bigint)
   const from = notBefore !== undefined && `after ${moment(notBefore)}`;
   const to = notAfter !== undefined && `before ${moment(notAfter)}`;
   return section("When it was saved",
-    p(from || to ? `The network’s stewards vouch that it was saved ${[from, to].filter(Boolean).join(", and ")}.` : "Nobody whom this page trusts vouches for a date.", !to && " The proof does not yet have their stamp, which will narrow that down."),
+    p(from || to ? `The network’s stewards vouch that it was saved ${[from, to].filter(Boolean).join(", and ")}.` : "Nobody whom this page trusts vouches for a date.", !to && " This copy of the proof lacks their stamp, which would narrow that down."),
     writersDate !== undefined && soft(`Its writer’s own clock said ${moment(writersDate)}.`),
   );
 }
@@ -29,22 +29,8 @@ export function whenSaved({ notBefore, notAfter }: Proven, writersDate?: bigint)
 export const signatures = (proven: Proven) =>
   tick(`${proven.granted ? "A writer appointed by the collection’s owner" : "The collection’s owner"} signed revision ${formatRevision(proven.revision)}, and so did ${genesis.threshold} of the ${genesis.cohortSize} peers that the network chose to keep it.`);
 
-export const unanchored = (proven: Proven) =>
-  proven.verdict === "undated" ? caution("The proof is not yet dated.", "Its signatures are right, but it has no stamp to show that they were made while the signers held office. A new revision gets one within minutes, so look again later. If it never does, the writer and former keepers could have made it up.")
-  : proven.verdict === "unanchored" &&
-  caution("The proof is unanchored.", "Its signatures are right, but nothing shows that they were made while the signers held office. The writer and former keepers could have made it up since.");
-
-/** doubts are what the reader should know before relying on a revision, though it has passed the checks. */
-export function doubts({ proven, floor, hearsay }: Edition, cited: boolean): HTMLElement[] {
-  const seenOtherwise = floor && formatRevision(floor.revision) === formatRevision(proven.revision) && floor.proposalHash !== hex(proven.proposalHash);
-  return [
-    unanchored(proven),
-    (seenOtherwise || hearsay.forked) &&
-      caution("There are two revisions with this number.", `${seenOtherwise ? "This browser has seen" : "The gateway reports"} another that is also signed, so some of the peers have broken the rules.`),
-    hearsay.gap ? gapNotice("a newer revision may have been lost")
-    : !cited && !hearsay.fresh && caution("There may be a newer revision.", "The gateway could not confirm with the network that this is the newest."),
-  ].filter((doubt) => !!doubt);
-}
+/** pruning says what an order to prune has done. */
+export const pruning = ({ keepFrom }: Proven) => !!keepFrom && `This revision only prunes those before ${formatRevision(keepFrom)}, and changes nothing else.`;
 
 /** citedNotice says that an address names one revision and, once the gateway has answered, whether there is a newer one. */
 function citedNotice({ proven, floor }: Edition, place: Place, gateway: Gateway): HTMLElement {
@@ -55,8 +41,11 @@ function citedNotice({ proven, floor }: Edition, place: Place, gateway: Gateway)
   const say = (more: string) => fill(text, seen || `This address always shows this revision, whatever is saved later. ${more}`);
   say("");
   gateway.prove(proven.name).then(({ proven: newest, hearsay }) => {
-    if (below(proven.revision, newest.revision)) {
-      fill(text, h("b", {}, "This is an earlier revision. "), `${newest.deleted ? "The folder was withdrawn in" : "There is a newer one,"} ${formatRevision(newest.revision)}, ${savedOn(newest)}.`);
+    const isLater = below(proven.revision, newest.revision);
+    if (isLater && newest.keepFrom && !newest.deleted && equal(newest.content, proven.content)) {
+      fill(text, `The newest revision that the gateway has, ${formatRevision(newest.revision)}, is an order to prune, and has the same contents as this one.`);
+    } else if (isLater) {
+      fill(text, h("b", {}, "This is an earlier revision. "), `${!newest.deleted ? "There is a newer one," : newest.keepFrom ? "It was withdrawn before" : "It was withdrawn in"} ${formatRevision(newest.revision)}, ${savedOn(newest)}.`);
     } else say(hearsay.fresh ? "The gateway says that it is still the newest." : "There may be a newer one.");
   }, () => say("This browser could not find out whether there is a newer one."));
   return notice;
@@ -69,6 +58,7 @@ export function seal(edition: Edition, place: Place, gateway: Gateway, checked: 
   return [
     h(cautions.length ? "p.seal.doubtful" : "p.seal", {}, h("b", { role: "status" }, checked), ` Revision ${formatRevision(proven.revision)}, ${savedOn(proven)}. `, link(linkTo({ ...place, history: true }), "All revisions")),
     ...cautions,
+    proven.keepFrom && soft(pruning(proven)),
     place.revision && citedNotice(edition, place, gateway),
     citation(proven, place.path),
   ];

@@ -10,7 +10,9 @@ const collator = new Intl.Collator(undefined, { numeric: true });
 export interface Item {
   /** What the filter looks in. */
   name: string;
-  /** What the list is sorted by, if that is not the name. */
+  /** What it looks in instead if it has a slash. */
+  path?: string;
+  /** What the list is sorted by, if that is not the path or the name. */
   order?: string;
   /** Whether it comes before those that are not so marked. */
   first?: boolean;
@@ -29,7 +31,7 @@ interface Options {
 }
 
 type Kept = Item & { row?: HTMLElement };
-const keep = (item: Item): Kept => ({ ...item, name: fold(item.name), order: item.order ?? item.name });
+const keep = (item: Item): Kept => ({ ...item, name: fold(item.name), path: item.path && fold(item.path), order: item.order ?? item.path ?? item.name });
 
 /** maxDeeperItems bounds the memory of a search, at some hundreds of bytes each. */
 const maxDeeperItems = 500_000;
@@ -93,7 +95,7 @@ export class Catalogue {
     const wanted = fold(this.filter.value.trim());
     if (wanted) this.startSearch?.();
     const among = wanted ? this.items.concat(this.deeper) : this.items;
-    const found = among.filter((item) => item.name.includes(wanted));
+    const found = among.filter((item) => ((wanted.includes("/") && item.path) || item.name).includes(wanted));
     if (!this.options.asAdded) found.sort((a, b) => +!!b.first - +!!a.first || collator.compare(a.order!, b.order!));
     const rows = found.slice(0, this.spot.rows ?? this.step).map((item) => (item.row ??= item.make()));
     // Rows that stay where they are must not be moved, or one of them would lose the keyboard's focus.

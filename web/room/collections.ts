@@ -1,13 +1,14 @@
 // The first page, and the folders of one collection.
 
 import * as v from "../verify/index.ts";
-import { doubts, savedOn, tick } from "./account.ts";
+import { savedOn, tick } from "./account.ts";
 import { Catalogue } from "./catalogue.ts";
 import { field, fill, h, legible, link, p, soft } from "./dom.ts";
+import { doubts, listDoubts } from "./doubts.ts";
 import { collectionsSeen, foldersSeen } from "./floors.ts";
 import { extent } from "./folder.ts";
 import { Gateway, Lie, Problem, Withdrawn, distrustCache } from "./gateway.ts";
-import { type Page, hearsay, listNotice, section } from "./page.ts";
+import { type Page, hearsay, section } from "./page.ts";
 import { linkTo, parsePlace } from "./place.ts";
 import { collectionTitle, gatewayURL, genesis, memory, settings } from "./settings.ts";
 
@@ -60,7 +61,7 @@ export function showHome(page: Page) {
 export async function showCollection(page: Page, collection: string) {
   const gateway = new Gateway(collection, page.fetching);
   page.crumbs();
-  const { items, gap, fresh } = await gateway.folders();
+  const { items, ...said } = await gateway.folders();
   // A folder that this browser has seen is asked for even if the gateway no longer lists it.
   const titles = new Map([...foldersSeen(collection).map((name) => [name, ""] as const), ...items.map((f) => [f.name, f.title] as const)]);
 
@@ -74,8 +75,9 @@ export async function showCollection(page: Page, collection: string) {
       fill(item, heading(title), soft(about.filter(Boolean).join(" · ")), ...doubts(edition, false));
     } catch (error) {
       if (error instanceof Lie) distrustCache();
+      if (error instanceof Withdrawn) return fill(item, heading(name), soft("Withdrawn"), ...doubts(error.restsOn!, false));
       const said = error instanceof Problem ? error : new Problem("This folder is malformed", "");
-      fill(item, heading(name), error instanceof Withdrawn ? soft("Withdrawn") : h(error instanceof Lie ? "p.caution.alarm" : "p.caution", { role: "alert" }, h("b", {}, `${error instanceof Lie ? "Warning. " : ""}${said.headline}. `), said.message));
+      fill(item, heading(name), h(error instanceof Lie ? "p.caution.alarm" : "p.caution", { role: "alert" }, h("b", {}, `${error instanceof Lie ? "Warning. " : ""}${said.headline}. `), said.message));
     }
   }
 
@@ -90,7 +92,7 @@ export async function showCollection(page: Page, collection: string) {
   }
   catalogue.draw();
   page.show(collectionTitle(collection), {
-    lead: [soft(h("code", {}, collection)), listNotice({ gap, fresh }, "some folders may be missing from this list")],
+    lead: [soft(h("code", {}, collection)), ...listDoubts(said, "some folders may be missing from this list")],
     body: [titles.size ? catalogue.element : h("p.blank", {}, "The gateway lists no folders in this collection.")],
     aside: [
       section("What this browser checked", h("ul.ticks", {}, tick("Each folder that is shown without a warning has a valid proof, and its title and size are those that were saved."))),

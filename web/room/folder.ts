@@ -1,12 +1,13 @@
 // The views of one folder: what is at a path in it, and its revisions.
 
 import * as v from "../verify/index.ts";
-import { account, evidence, savedOn, seal, tick } from "./account.ts";
+import { account, evidence, pruning, savedOn, seal, tick } from "./account.ts";
 import { Catalogue, type Item } from "./catalogue.ts";
 import { type Child, counted, facts, fill, h, legible, link, moment, p, readable, shortDay, size, soft } from "./dom.ts";
+import { listDoubts } from "./doubts.ts";
 import { FileView, typeOf } from "./file.ts";
-import { type Edition, Gateway, Lie, Problem } from "./gateway.ts";
-import { type Crumb, type Page, hearsay, listNotice, section } from "./page.ts";
+import { type Edition, Gateway, Lie, Problem, noSuchName } from "./gateway.ts";
+import { type Crumb, type Page, hearsay, section } from "./page.ts";
 import { type Place, escapePath, linkTo, pinned } from "./place.ts";
 import { collectionTitle, gatewayURL } from "./settings.ts";
 
@@ -31,7 +32,7 @@ export async function showFolder(page: Page, place: Place & { name: string }) {
   const title = legible(folder.label?.title || place.name);
   page.crumbs(...crumbs(place, title, path));
   const entry = path ? await folder.lookUp(gateway.chunks, path) : undefined;
-  if (path && !entry) throw new Problem("Not in this revision", `Revision ${v.formatRevision(edition.proven.revision)} has nothing called “${readable(path)}”, and this browser has checked that.`);
+  if (path && !entry) throw new Problem("Not in this revision", `Revision ${v.formatRevision(edition.proven.revision)} has nothing called “${readable(path)}”, and this browser has checked that.`, edition);
   if (entry?.kind === "file") return showFile(page, place, edition, folder, entry, gateway);
 
   const show = (...body: Child[]) => page.show(entry ? readable(v.baseOf(path)) : title, {
@@ -46,7 +47,7 @@ export async function showFolder(page: Page, place: Place & { name: string }) {
   const catalogue = new Catalogue("item", 500, rows, { container: h("table", {}, h("thead", {}, header), rows), spot: page.spot });
   const item = (e: v.Entry): Item => {
     const below = readable(e.path.slice(path ? path.length + 1 : 0));
-    return { name: readable(v.baseOf(e.path)), order: below, first: e.kind === "dir", make: () => row(place, e, below) };
+    return { name: readable(v.baseOf(e.path)), path: below, first: e.kind === "dir", make: () => row(place, e, below) };
   };
   catalogue.alsoSearch((async function* () {
     for await (const e of folder.listDeeper(gateway.chunks, path)) {
@@ -95,7 +96,7 @@ function showFile(page: Page, place: Place, edition: Edition, folder: v.Folder, 
 /** showBlock shows a block that is not a folder, as a file of one chunk. */
 function showBlock(page: Page, place: Place, edition: Edition, gateway: Gateway) {
   const { name, content: hash, revision } = edition.proven;
-  if (place.path) throw new Problem("Not in this revision", `In revision ${v.formatRevision(revision)}, “${legible(name)}” is a single block and not a folder.`);
+  if (place.path) throw new Problem("Not in this revision", `In revision ${v.formatRevision(revision)}, “${legible(name)}” is a single block and not a folder.`, edition);
   const size = BigInt(edition.bytes.length);
   const view = new FileView(page, legible(name), { path: "", kind: "file", permissions: 0, modified: 0n, size, content: { size, depth: 0, hash } }, async () => edition.bytes);
   page.show(legible(name), {
@@ -111,16 +112,16 @@ export async function showHistory(page: Page, place: Place & { name: string }) {
   const trail = (title: string) => page.crumbs(...crumbs({ ...place, revision: undefined }, legible(title), place.path ?? ""));
   trail(place.name);
   const { proofs, newest, cut, hearsay: said } = await gateway.history(place.name);
-  if (!newest) throw new Problem("Not found", `The gateway says that there is no folder called “${legible(place.name)}”. That is only its word.`);
+  if (!newest) throw noSuchName(place.name, said);
 
   async function describe(item: HTMLElement, proof: v.Bytes) {
     const proven = await gateway.verify(place.name, proof);
     if (v.below(newest!.revision, proven.revision)) throw new Lie("The gateway is showing the past", "It put an older revision at the head of this list.");
     const number = `Revision ${v.formatRevision(proven.revision)}`;
     const when = [savedOn(proven), proven.verdict !== "anchored" && `its proof is ${proven.verdict}`, proof === proofs[0] && "the newest that the gateway lists"].filter(Boolean).join(" · ");
-    if (proven.deleted) return fill(item, h("h2", {}, number), p("The folder was withdrawn."), soft(when));
+    if (proven.deleted) return fill(item, h("h2", {}, number), p(pruning(proven) || "It was withdrawn."), soft(when));
     const heading = h("h2", {}, link(linkTo(pinned(proven, place.path)), number));
-    fill(item, heading, soft(when));
+    fill(item, heading, proven.keepFrom && p(pruning(proven)), soft(when));
     // One revision whose contents are lost must not hide the others.
     const bytes = await gateway.content(proven).catch((error) => (error instanceof Lie ? Promise.reject(error) : undefined));
     const folder = bytes && v.isManifest(bytes) ? v.parseManifest(bytes) : undefined;
@@ -142,8 +143,8 @@ export async function showHistory(page: Page, place: Place & { name: string }) {
   catalogue.draw();
   page.show("Revisions", {
     lead: [
-      h("p.note", {}, "Each revision is the whole folder as it was saved at one time."),
-      listNotice(said, "some revisions may be missing from this list"),
+      h("p.note", {}, "Each revision is the whole folder or block as it was saved at one time."),
+      ...listDoubts(said, "some revisions may be missing from this list"),
       cut && h("p.caution", {}, `Only the newest ${proofs.length.toLocaleString("en")} revisions are listed, which is all that this page can take. “lanternpost log” lists the rest.`),
     ],
     body: [catalogue.element],

@@ -1,12 +1,13 @@
 // Everything that comes from a gateway comes through here, and leaves either checked or marked as the gateway's word.
 
 import * as v from "../verify/index.ts";
+import { legible } from "./dom.ts";
 import { type Floor, floorOf, raiseFloor } from "./floors.ts";
 import { gatewayURL, genesis } from "./settings.ts";
 
-/** A Problem is put to the reader in place of the page. Its message says what happened. */
+/** A Problem is put to the reader in place of the page. Its message says what happened. If that is drawn from a revision, the doubts about that are shown too. */
 export class Problem extends Error {
-  constructor(readonly headline: string, message: string) {
+  constructor(readonly headline: string, message: string, readonly restsOn?: ProvenEdition) {
     super(message);
   }
 }
@@ -14,23 +15,39 @@ export class Problem extends Error {
 /** A Lie is an answer that no honest gateway gives. */
 export class Lie extends Problem {}
 
-/** Withdrawn is a folder whose newest revision is proven to be a tombstone. */
+/** Withdrawn is a name whose newest revision is proven to be a tombstone. */
 export class Withdrawn extends Problem {}
+
+/** NotFound is the gateway's word that there is no such thing. */
+export class NotFound extends Problem {
+  constructor(what: string, readonly hearsay: Hearsay, advice = "") {
+    super("Not found", `The gateway says that there is no ${what}. That is only its word. ${advice}`);
+  }
+}
+
+export const noSuchName = (name: string, hearsay: Hearsay) =>
+  new NotFound(`folder called “${legible(name)}”`, hearsay, `A link from another network ends like this too: this page reads the one called “${legible(genesis.name)}”.`);
 
 const altered = (how: string) => new Lie("This is not what was saved", `The gateway sent something that fails this browser’s check: ${how}.`);
 
 const older = (floor: Floor, shown: string) =>
   new Lie("The gateway is showing the past", `This browser has seen proof of revision ${v.formatRevision(floor.revision)}, but the gateway ${shown}.`);
 
-/** An Edition is one revision of a block, whose proof and bytes have been checked. */
-export interface Edition {
+/** Hearsay is what the gateway says of an answer, and nobody can check. */
+export type Hearsay = Record<"fresh" | "gap" | "forked" | "unanchored" | "unsure", boolean>;
+
+/** A ProvenEdition is one revision of a block, whose proof has been checked. */
+export interface ProvenEdition {
   proven: v.Proven;
   proof: v.Bytes;
-  bytes: v.Bytes;
   /** The floor as it was before this revision was asked for. */
   floor?: Floor;
-  /** What the gateway says and nobody can check. */
-  hearsay: { fresh: boolean; gap: boolean; forked: boolean };
+  hearsay: Hearsay;
+}
+
+/** An Edition has its checked bytes too. */
+export interface Edition extends ProvenEdition {
+  bytes: v.Bytes;
 }
 
 /** maxListBytes bounds what is read of a list of folders or of proofs, which may honestly be longer. It has room for some ten thousand proofs. */
@@ -97,11 +114,15 @@ export class Gateway {
     } finally {
       request.abort(); // This also drops the rest of a reply that was cut.
     }
-    const says = (header: string) => reply.headers.get(`Lanternpost-${header}`) === "true";
+    const says = (header: string, value = "true") => reply.headers.get(`Lanternpost-${header}`) === value;
     const bytes: v.Bytes = v.concat(...parts);
-    if (reply.ok || reply.status === 404) return { found: reply.ok, bytes, cut, hearsay: { fresh: says("Fresh"), gap: says("Gap"), forked: says("Forked") } };
+    const hearsay = { fresh: says("Fresh"), gap: says("Gap"), forked: says("Forked"), unanchored: says("Anchored", "false") && says("Undated", "false"), unsure: says("Unsure") };
+    if (reply.ok || reply.status === 404) return { found: reply.ok, bytes, cut, hearsay };
+    if (!reply.headers.get("Content-Security-Policy")?.includes("sandbox")) { // A gateway sends that with every answer.
+      throw new Problem("The gateway does not answer", `Something in front of ${gatewayURL()}, such as a proxy, has answered in its place with the status ${reply.status}.`);
+    }
     const atLeast = headers ? " that is as new as the one this browser has seen" : "";
-    throw new Problem("This cannot be had just now", `The gateway could not get an answer from the network${atLeast}. It says: “${new TextDecoder().decode(bytes).slice(0, 300).trim()}”`);
+    throw new Problem("This cannot be had just now", `The gateway could not ${reply.status === 503 ? `get an answer from the network${atLeast}` : "serve this"}. It says: “${new TextDecoder().decode(bytes).slice(0, 300).trim()}”`);
   }
 
   /** A browser would tidy away a name of "." or "..", so the slash before it is escaped, which the gateway reads all the same. */
@@ -136,6 +157,7 @@ export class Gateway {
       raiseFloor(proven);
       return proven;
     } catch (error) {
+      if (error instanceof v.OtherNetwork) throw new Problem("This gateway serves another network", `Its proof is not of “${legible(genesis.name)}”, the only network that this page can check. Use a gateway of that network, or a reading room of the other.`);
       throw error instanceof v.Invalid ? altered(error.message) : error;
     }
   }
@@ -164,7 +186,7 @@ export class Gateway {
   }
 
   /** prove returns the checked proof of the given revision of a block, or else of the newest. That may be a tombstone. */
-  async prove(name: string, revision?: v.Revision): Promise<Omit<Edition, "bytes">> {
+  async prove(name: string, revision?: v.Revision): Promise<ProvenEdition> {
     const floor = floorOf(this.collection, name);
     const query = revision ? `?revision=${v.formatRevision(revision)}&proof` : "?proof";
     let { found, bytes: proof, hearsay } = await this.get(this.block(name) + query, v.maxProofBytes, revision ? undefined : floor);
@@ -172,13 +194,12 @@ export class Gateway {
     if (!found && !revision) {
       // Only the log has the proof of a tombstone. By now the name may have been written again, and then that is what to open.
       const log = await this.history(name);
-      if (log.newest) [proven, proof, hearsay] = [log.newest, log.proofs[0], log.hearsay];
+      if (log.newest) [proven, proof, hearsay] = [log.newest, log.proofs[0], { ...log.hearsay, unanchored: hearsay.unanchored && log.newest.deleted }];
     }
 
     if (!proven) {
-      const what = revision ? `revision ${v.formatRevision(revision)} of “${name}”, which its owner may have dropped` : `folder called “${name}”`;
-      const gap = hearsay.gap ? " It also reports a gap: the network has lost some of its records, and this may have been among them." : "";
-      throw new Problem("Not found", `The gateway says that there is no ${what}. That is only its word.${gap}`);
+      const hasOthers = revision && (await this.history(name).then((log) => !!log.newest, () => true));
+      throw hasOthers ? new NotFound(`revision ${v.formatRevision(revision)} of “${legible(name)}”, which its owner may have dropped`, hearsay) : noSuchName(name, hearsay);
     }
     if (revision && v.formatRevision(revision) !== v.formatRevision(proven.revision)) throw altered("it is not the revision that this link cites");
     if (!revision && floor && v.below(proven.revision, floor.revision)) throw older(floor, `offers ${v.formatRevision(proven.revision)} as the newest`);
@@ -194,7 +215,11 @@ export class Gateway {
       throw new Problem("This link is damaged, or cites something else",
         `Revision ${v.formatRevision(proven.revision)} has a valid proof, but not the hash that is in the link. Compare the link with its source. If it is exact, the network’s peers have signed two revisions with this number, and another gateway may have the other.`);
     }
-    if (proven.deleted) throw new Withdrawn("This folder was withdrawn", `A writer of the collection deleted “${name}” in revision ${v.formatRevision(proven.revision)}, and this browser has checked the proof of that.`);
+    if (proven.deleted) {
+      const number = v.formatRevision(proven.revision);
+      const when = proven.keepFrom ? `before revision ${number}, in which its owner pruned it` : `in revision ${number}`;
+      throw new Withdrawn("This was withdrawn", `A writer of the collection deleted “${legible(name)}” ${when}, and this browser has checked the proof of that.`, edition);
+    }
     return { ...edition, bytes: await this.content(proven) };
   }
 

@@ -2,7 +2,8 @@
 
 import { Invalid } from "../verify/index.ts";
 import { type Child, fill, h, link, p, soft } from "./dom.ts";
-import { Lie, Problem, distrustCache } from "./gateway.ts";
+import { doubts, listDoubts } from "./doubts.ts";
+import { Lie, NotFound, Problem, distrustCache } from "./gateway.ts";
 import { type Place, linkTo } from "./place.ts";
 import { returnTo, takeSpot } from "./spot.ts";
 
@@ -73,6 +74,8 @@ export class Page {
     fill(this.main, this.trail, h(lie ? "div.problem.alarm" : "div.problem", { role: "alert" },
       heading,
       p(problem.message),
+      ...(problem.restsOn ? doubts(problem.restsOn, !!this.place?.revision) : []),
+      ...(problem instanceof NotFound ? listDoubts({ ...problem.hearsay, fresh: true }, "this may have been saved all the same") : []),
       lie && p("Nothing that failed the check has been shown or downloaded. The gateway, or something between it and you, is faulty or dishonest. Try another gateway, and tell whoever runs this one."),
       h("p.actions", {}, h("button", { click: this.retry }, "Try again"), !lie && !!this.place?.name && !this.place.history && link(linkTo({ ...this.place, history: true }), "See all revisions")),
     ));
@@ -83,7 +86,4 @@ export class Page {
 }
 
 export const section = (title: string, ...children: Child[]) => h("section", {}, h("h2", {}, title), ...children);
-export const gapNotice = (what: string) => h("p.caution", {}, h("b", {}, "There is a gap. "), `The gateway reports that the network has lost some of its records, so ${what}.`);
-export const listNotice = (list: { gap: boolean; fresh: boolean }, what: string) =>
-  list.gap ? gapNotice(what) : !list.fresh && h("p.caution", {}, h("b", {}, "This list is unconfirmed. "), `The gateway could not hear from enough of the network, so ${what}.`);
 export const hearsay = (text: string) => section("What it cannot check", soft(text));

@@ -1,9 +1,10 @@
 // Checking a receipt, and a copy of its files, with no network.
 
 import * as v from "../verify/index.ts";
-import { savedOn, signatures, tick, unanchored, whenSaved } from "./account.ts";
+import { savedOn, signatures, tick, whenSaved } from "./account.ts";
 import { Catalogue } from "./catalogue.ts";
 import { counted, facts, field, fill, h, legible, readable, soft } from "./dom.ts";
+import { receiptDoubt } from "./doubts.ts";
 import { extent } from "./folder.ts";
 import { type Page, hearsay, section } from "./page.ts";
 import { genesis } from "./settings.ts";
@@ -16,11 +17,20 @@ const alarm = (headline: string, text: string) => h("p.caution.alarm", { role: "
 
 const within = (path: v.Path, places: Set<v.Path>): boolean => path !== "" && (places.has(path) || within(v.parentOf(path), places));
 
-function destination(link: v.Entry): v.Path {
-  const names = [];
-  for (const name of `${v.parentOf(link.path)}/${link.target}`.split("/")) {
-    if (name === "..") names.pop();
-    else if (v.isName(name)) names.push(name);
+/** maxLinks is how many links Linux follows in one path. */
+const maxLinks = 40;
+
+/** destination returns where a path leads through links with these targets, unless that is out of the folder or round in a circle. */
+function destination(path: v.Path, targets: Map<v.Path, v.Path>): v.Path | undefined {
+  const [names, left] = [[] as string[], path.split("/")];
+  for (let followed = 0; left.length; ) {
+    const name = left.shift()!;
+    if (name === ".." && !names.pop()) return;
+    if (!v.isName(name)) continue;
+    const target = targets.get([...names, name].join("/"));
+    if (target === undefined) names.push(name);
+    else if (target.startsWith("/") || ++followed > maxLinks) return;
+    else left.unshift(...target.split("/"));
   }
   return names.join("/");
 }
@@ -50,20 +60,30 @@ async function compare(receipt: v.Receipt, chosen: File[], progress: (done: numb
     copies.set(path, file);
   }
   const links = receipt.entries.filter((e) => e.kind === "link");
-  const [linkPaths, linkedTo] = [new Set(links.map((e) => e.path)), new Set(links.map(destination))];
+  const [linkPaths, targets] = [new Set(links.map((e) => e.path)), new Map(links.map((e) => [e.path, e.target!]))];
+  const linkedTo = new Set(links.flatMap((e) => destination(e.path, targets) ?? []));
   const files = receipt.entries.filter((e) => e.kind === "file");
+  // A file that is shown below a link is a copy of the one to which that leads, or else the link has been replaced.
+  const atLinks = [...copies.keys()].filter((path) => within(path, linkPaths));
+  const shown = new Map<v.Path, File[]>();
+  for (const [path, copy] of copies) {
+    const real = linkPaths.has(path) ? undefined : destination(path, targets);
+    if (real !== undefined) shown.set(asShown(real), [...(shown.get(asShown(real)) ?? []), copy]);
+  }
+  const foldersShown = new Set([...shown.keys()].map(v.parentOf));
   const unseen: v.Path[] = [];
   async function check(entry: v.Entry) {
-    const copy = copies.get(asShown(entry.path));
-    copies.delete(asShown(entry.path));
-    if (!copy && within(v.parentOf(entry.path), linkedTo)) unseen.push(entry.path);
-    else if (!copy && !isUTF8(entry.path)) unseen.push(entry.path);
-    else if (!copy) differences.push(`${readable(entry.path)} is missing`);
-    else if (!(await v.matches(receipt.chunks, entry, { size: copy.size, read: (from, to) => bytesOf(copy.slice(from, to)) }))) differences.push(`${readable(entry.path)} differs`);
+    const path = asShown(entry.path);
+    const found = shown.get(path) ?? [];
+    shown.delete(path);
+    const mayBeHidden = !isUTF8(entry.path) || (within(v.parentOf(entry.path), linkedTo) && !foldersShown.has(v.parentOf(path)));
+    if (!found.length) return mayBeHidden ? unseen.push(entry.path) : differences.push(`${readable(entry.path)} is missing`);
+    for (const copy of found) {
+      if (!(await v.matches(receipt.chunks, entry, { size: copy.size, read: (from, to) => bytesOf(copy.slice(from, to)) }))) return differences.push(`${readable(entry.path)} differs`);
+    }
   }
   for (let done = 0; done < files.length; progress((done += filesAtOnce))) await Promise.all(files.slice(done, done + filesAtOnce).map(check));
-  const atLinks = [...copies.keys()].filter((path) => within(path, linkPaths));
-  for (const path of copies.keys()) if (!within(path, linkPaths)) differences.push(`${readable(path)} is not in the receipt`);
+  for (const path of shown.keys()) differences.push(`${readable(path)} is not in the receipt`);
   const filled = new Set(receipt.entries.map((e) => v.parentOf(e.path)));
   const folders = receipt.entries.filter((e) => e.kind === "dir").map((e) => e.path);
   const doubts: [v.Path[], noun: string, why: string][] = [
@@ -111,9 +131,10 @@ export function showReceipt(page: Page) {
     if (outcome instanceof v.UnknownCouncil) return fill(result, h("p.caution", { role: "alert" }, h("b", {}, "This page is too old to tell. "), "The receipt names stewards who are newer than it knows. Check it with a newer copy."));
     if (outcome instanceof v.Invalid) return fill(result, alarm("This receipt proves nothing.", `It fails the check: ${outcome.message}.`));
     const { proven, folder } = outcome;
+    if (proven.altered) return fill(result, alarm("This receipt has been altered.", "It fails the check: a bridge does not lead to the history of its stewards."));
     fill(result,
       h(proven.verdict === "anchored" ? "p.seal" : "p.seal.doubtful", { role: "status" }, h("b", {}, "The receipt is valid."), ` Revision ${v.formatRevision(proven.revision)}, ${savedOn(proven)}.`),
-      unanchored(proven),
+      receiptDoubt(proven),
       facts({ Title: legible(folder.label?.title ?? ""), Note: folder.label?.note, Folder: legible(proven.name), Collection: h("code", {}, v.hex(proven.collection)), Contents: extent(folder) }),
       comparison(page, outcome),
     );

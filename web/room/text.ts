@@ -27,6 +27,9 @@ function strictly(bytes: Bytes, encoding: string, cut: boolean): string | undefi
   }
 }
 
+/** withLineFeeds is needed because a browser breaks lines at nothing else, and shows a lone carriage return or a form feed as nothing at all. */
+const withLineFeeds = (text: string) => text.replace(/\r\n?|[\v\f\x85\u2028\u2029]/g, "\n");
+
 /** asText returns nothing for bytes that are not text. If they are only the start of a file, the last character may be `cut` short. */
 export function asText(bytes: Bytes, cut: boolean, mayBeProse: boolean): Child[] | undefined {
   const named = declared(bytes);
@@ -36,10 +39,10 @@ export function asText(bytes: Bytes, cut: boolean, mayBeProse: boolean): Child[]
   const loosely = (encoding: string) => new TextDecoder(encoding).decode(bytes, { stream: cut });
   const text = guess ? loosely(guess) : read!;
   if (/[\0-\x08\x0e-\x19]|^%PDF-/.test(text)) return;
-  const pre = h(mayBeProse && !/\S {3,}\S|\t/.test(text) ? "pre.prose" : "pre", { dir: "auto" }, text);
+  const pre = h(mayBeProse && !/\S {3,}\S|\t/.test(text) ? "pre.prose" : "pre", { dir: "auto" }, withLineFeeds(text));
   if (!guess) return [pre];
   const options = Object.entries(encodings).map(([value, script]) => h("option", { value }, `${script} (${value})`));
-  const choice: HTMLSelectElement = h("select", { change: () => fill(pre, loosely(choice.value)) }, ...options);
+  const choice: HTMLSelectElement = h("select", { change: () => fill(pre, withLineFeeds(loosely(choice.value))) }, ...options);
   choice.value = guess;
   const caution = h("p", {}, h("b", {}, "The encoding is a guess. "), "The bytes are those that were saved, but they do not say how to read them, so letters may be shown wrongly.");
   return [h("div.caution", {}, caution, field("Read it as", choice)), pre];

@@ -351,9 +351,9 @@ test("a folder that was really deleted, or a gateway that is down, is no lie", a
   await r.sees("1920.txt");
   library.run("delete", "mistake");
   await r.page.reload();
-  await r.sees("This folder was withdrawn");
+  await r.sees("This was withdrawn");
   await r.follow("See all revisions");
-  await r.sees("The folder was withdrawn.", "1 file, 18 bytes");
+  await r.sees("It was withdrawn.", "1 file, 18 bytes");
   library.run("put", "note", "minutes/1920.txt");
   await r.go(`#/${library.collection}/note`);
   await r.sees("The trustees met.");
@@ -404,6 +404,90 @@ test("a list that the network has not confirmed says so", async (t) => {
   r.gateway.conduct = changing(/v1\/folders/, (reply) => (reply.headers["lanternpost-fresh"] = "false"));
   await r.go(`#/${library.collection}`);
   await r.sees("This list is unconfirmed.");
+});
+
+const saying = (headers: Record<string, boolean>) =>
+  changing(/v1\/(blocks|folders)/, (reply) => Object.entries(headers).forEach(([name, value]) => (reply.headers[`lanternpost-${name}`] = `${value}`)));
+
+test("a page that says that something is not there has the notices that other pages have", async (t) => {
+  const r = await reader(t);
+  library.run("put", "gone", "minutes/1920.txt");
+  library.run("delete", "gone");
+  r.gateway.conduct = saying({ gap: true, fresh: false });
+  for (const place of ["gone", "minutes/absent", "never", "never?history"]) {
+    await r.go(`#/${library.collection}/${place}`);
+    await r.sees("There is a gap.");
+  }
+});
+
+test("the gateway's word that a revision is unanchored or unconfirmed is passed on", async (t) => {
+  const r = await reader(t);
+  library.run("put", "late", "minutes/1920.txt");
+  library.run("delete", "late", "--proof", "late.proof");
+  const marking = saying({ anchored: false, undated: false, unsure: true });
+  const unstamped = Buffer.from(JSON.stringify([{ proof: readFileSync(library.at("late.proof")).toString("base64") }]));
+  r.gateway.conduct = async (path, honest) => ({ ...(await marking(path, honest)), ...(path.endsWith("late?log") && { body: unstamped }) });
+  await r.go(`#/${library.collection}/late`);
+  await r.sees("This was withdrawn", "The proof is unanchored.");
+  await r.go(`#/${library.collection}`);
+  await r.sees("This rests on an unanchored revision.");
+  await r.go(`${papers}?history`);
+  await r.follow(`Revision ${library.first}`);
+  await r.sees("This revision is unconfirmed.");
+});
+
+test("a prune is shown as a prune", async (t) => {
+  const r = await reader(t);
+  const place = `#/${library.collection}/pruned`;
+  const added = library.run("add", "minutes", "pruned").revision;
+  library.run("prune", "pruned", "--keep-from", added);
+  await r.go(`${place}?history`);
+  await r.sees(`only prunes those before ${added}`);
+  await r.follow(`Revision ${added}`);
+  await r.sees("is an order to prune, and has the same contents");
+  const deleted = library.run("delete", "pruned").revision;
+  const order = library.run("prune", "pruned", "--keep-from", deleted).revision;
+  await r.go(place);
+  await r.sees(`before revision ${order}, in which its owner pruned it`);
+  await r.follow("See all revisions");
+  await r.sees(`only prunes those before ${deleted}`, "It was withdrawn.");
+  assert.equal(await r.page.getByText("It was withdrawn.").count(), 1);
+});
+
+test("a preview breaks its lines at carriage returns", async (t) => {
+  const r = await reader(t);
+  library.write("prices.csv", "item,price\rapple,1\r20 pears,3\r\n");
+  library.run("put", "prices.csv", "prices.csv");
+  await r.go(`#/${library.collection}/prices.csv`);
+  await r.sees("20 pears");
+  assert.equal(await r.page.textContent("pre"), "item,price\napple,1\n20 pears,3\n");
+});
+
+test("neither the network nor the owner is blamed for a proxy's error or another network's link", async (t) => {
+  const r = await reader(t);
+  await r.go(`${papers}?history`);
+  const cited = await r.page.getByRole("link", { name: `Revision ${library.first}` }).first().getAttribute("href");
+  await r.go(cited!.replace(library.collection, "ab".repeat(32)));
+  await r.sees("A link from another network");
+  r.gateway.conduct = async (path, honest) => (path.startsWith("/v1/") ? { ...ok("<html>Bad Gateway</html>"), status: 502 } : honest(path));
+  await r.go(papers);
+  await r.sees("such as a proxy, has answered in its place with the status 502");
+});
+
+test("a receipt with no stamp is to be exported again, and files that are shown below a link are compared", async (t) => {
+  for (const name of ["a", "b", "c", "d"]) library.write(`releases/v2/${name}`, name);
+  for (const name of ["latest", "zuletzt"]) symlinkSync("v2", library.at(`releases/${name}`));
+  library.run("add", "releases", "releases", "--receipt", "releases.receipt");
+  const r = await reader(t);
+  await r.go("#/receipt");
+  await r.page.getByLabel("The receipt").setInputFiles(library.at("releases.receipt"));
+  await r.sees("Export it again");
+  await r.page.getByLabel("A folder on this device").setInputFiles(library.at("releases"));
+  await r.sees("found no difference");
+  // Which of the three names Chromium shows goes by their order on the disk. This is what it gives if a link comes first.
+  for (const [name, text] of Object.entries({ a: "x", b: "y", c: "c", e: "e" })) library.write(`followed/latest/${name}`, text);
+  await r.page.getByLabel("A folder on this device").setInputFiles(library.at("followed"));
+  await r.sees("4 differences", "v2/a differs", "v2/b differs", "v2/d is missing", "v2/e is not in the receipt");
 });
 
 test("a copy checks a receipt and a folder with no network", async (t) => {
@@ -492,7 +576,8 @@ test("a copy reads a folder of 753a175, and no other network's", async (t) => {
   library.write("old.json", unzip("genesis.json"));
   r.keepsACopy("--genesis", "old.json");
   await r.go(papers);
-  await r.isWarned("the proof is of another network");
+  await r.sees("This gateway serves another network");
+  assert.equal(await r.page.locator(".alarm, pre, table, .seal").count(), 0);
   r.gateway.conduct = async (path) => ok(unzip(path.endsWith("proof") ? "proof" : path.includes("/chunks/") ? `blocks/.lanternpost/chunk/${path.slice(-64)}` : "blocks/old"));
   await r.go(`#/${hex(verifyProof(parseGenesis(`${unzip("genesis.json")}`), unzip("proof"), 0n).collection)}/old`);
   await r.page.locator("a.entry.dir").first().click();
@@ -614,6 +699,8 @@ test("names are sorted as people sort them", async (t) => {
 test("the filter finds what is in the folders below, and Back returns to the place", async (t) => {
   const r = await reader(t);
   await r.go(papers);
+  await r.page.getByLabel("Filter by name").fill("Letters/191");
+  await r.sees("2 of 2,511 items, here and in the folders below");
   await r.page.getByLabel("Filter by name").fill("to ada");
   await r.sees("1 of 2,511 items, here and in the folders below");
   await r.follow("Letters/1911 to Ada.txt");

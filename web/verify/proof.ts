@@ -22,6 +22,9 @@ export function parseRevision(written: string): Revision | undefined {
 /** UnknownCouncil says that a proof may be good, and the genesis file too old to tell. */
 export class UnknownCouncil extends Invalid {}
 
+/** OtherNetwork says that a proof names another network throughout, in which it may be good. */
+export class OtherNetwork extends Invalid {}
+
 // Each reader below follows one line of the grammar. A structure that is hashed keeps its bytes in `encoded`.
 
 const encoded = <T>(read: (r: Reader) => T) => (r: Reader) => {
@@ -89,6 +92,12 @@ function checkAnchor(g: Genesis, a: ReturnType<typeof anchor>, leaf: Bytes): big
   return vouched ? a.epoch.time : undefined;
 }
 
+/** hasFalseBridge is for an anchor that holds. */
+function hasFalseBridge(g: Genesis, a: ReturnType<typeof anchor>): boolean {
+  const next = g.councils.at(a.epoch.council + 1);
+  return !!next && a.bridge.siblings.length > 0 && !equal(rootOf(a.bridge, digest("epoch", a.epoch.encoded)), next.history!);
+}
+
 /** Proven is what a valid proof says. Only verifyProof makes one. Times are in milliseconds since 1970. */
 export interface Proven {
   verdict: "anchored" | "undated" | "unanchored";
@@ -100,6 +109,10 @@ export interface Proven {
   size: number;
   content: Bytes;
   deleted: boolean;
+  /** Set in an order to prune, which drops the revisions before this one and otherwise repeats the newest. */
+  keepFrom?: Revision;
+  /** Whether it has a false bridge. That does not bear on the verdict, but shows that the file has been altered. */
+  altered: boolean;
   /** Whether the writer was not the collection's owner, but had the owner's grant. */
   granted: boolean;
   /** The earliest time at which the revision can have been committed, if the stewards vouch for one. */
@@ -117,6 +130,7 @@ export function verifyProof(g: Genesis, file: Bytes, now: bigint): Proven {
   const proposalHash = digest("proposal", bid.encoded, change.encoded);
   const charterHash = digest("charter", charter.encoded);
 
+  if (equal(bid.network, charter.network) && !equal(bid.network, g.network)) throw new OtherNetwork("the proof is of another network");
   must(equal(bid.network, g.network) && equal(charter.network, g.network), "the proof is of another network");
   const name = text(bid.name, "the block's name");
   must(/^[^\0-\x1f\x7f-\x9f]+$/.test(name), "the block's name is empty or has a control character");
@@ -148,6 +162,8 @@ export function verifyProof(g: Genesis, file: Bytes, now: bigint): Proven {
     verdict: notBefore === undefined ? "unanchored" : inTime ? "anchored" : charter.closes && !stamp ? "undated" : "unanchored",
     collection: bid.collection, name, block, revision: bid.revision, proposalHash,
     size: change.size, content: change.content, deleted: change.deleted, granted: !!bid.grant,
+    keepFrom: change.keepFrom.term || change.keepFrom.seq ? change.keepFrom : undefined,
+    altered: hasFalseBridge(g, anchor) || (!!stamp && hasFalseBridge(g, stamp.anchor)),
     notBefore, notAfter,
   };
 }

@@ -51,7 +51,7 @@ func (d *dashboard) block(w http.ResponseWriter, r *http.Request) {
 	case errors.Is(err, client.ErrAbsent) && errors.Is(err, client.ErrGap):
 		status, page.Verdict = http.StatusNotFound, verdict{bad, "This block may have been lost", err.Error()}
 	case errors.Is(err, client.ErrAbsent):
-		status, page.Verdict = http.StatusNotFound, verdict{unknown, "There is no such block", "Its cohort confirms that it was never saved."}
+		status, page.Verdict = http.StatusNotFound, verdict{unknown, "There is no such block", "Its cohort confirms that no block has this name. A file in a folder is not a block of its own, so for one of those look up the folder's name."}
 	case errors.Is(err, client.ErrBadInput):
 		status, page.Verdict = http.StatusBadRequest, verdict{unknown, "That names no block", err.Error()}
 	case err != nil:
