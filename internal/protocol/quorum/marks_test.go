@@ -17,6 +17,7 @@ import (
 //	o  has a lease, and says that its term is open to stamps
 //	h  has heard the same, but has no lease now
 //	H  is like h, but slow
+//	b  is like o, but serves only the proof
 //	?  has heard nothing since it started
 //
 // These lack it:
@@ -34,7 +35,8 @@ func TestAReadByNumberSaysWhatItCouldNotRuleOut(t *testing.T) {
 	proposal.KeepFrom = proposal.Revision
 	proposal.Sign(net.Owner)
 	stamped, bareOrder, order := old.Commit("atlas", 1, nil), old.Prove(proposal), old.Prove(proposal)
-	net.Stamp(stamped, order)
+	large := old.Commit("atlas", 1, []byte("draft"))
+	net.Stamp(stamped, large, order)
 	for _, tc := range []struct {
 		members string
 		held    *proof.Proof
@@ -50,6 +52,7 @@ func TestAReadByNumberSaysWhatItCouldNotRuleOut(t *testing.T) {
 		{"hhhHHHH", bare, "sure"},
 		{"hhhh???", bare, "unsure"},
 		{"???????", bare, "unsure"},
+		{"bpppppp", large, "pruned"},
 		{"oouuuup", stamped, "pruned"},
 		{"oouuuuu", stamped, "pruned by an unanchored order"},
 	} {
@@ -72,7 +75,7 @@ func TestAReadByNumberSaysWhatItCouldNotRuleOut(t *testing.T) {
 			case 'p':
 				head.Horizon, orders.Proofs = now.Charter.Term, []proof.Proof{*order}
 			default:
-				head.Open, head.Revision, head.Hash, head.Held, head.Copy = kind == 'o', ref.Revision, ref.Hash, true, &wire.Copy{Proof: *tc.held}
+				head.Open, head.Revision, head.Hash, head.Held, head.Copy = kind == 'o' || kind == 'b', ref.Revision, ref.Hash, true, &wire.Copy{Proof: *tc.held}
 			}
 			switch kind {
 			case '?':

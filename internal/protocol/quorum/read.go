@@ -68,6 +68,11 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		}
 		r.backUp()
 		reading, final, err := r.conclude()
+		if err != nil && !r.Revision.IsZero() && !r.tally.Best().IsZero() { // whoever shows the proof may have missed a prune
+			if order, _ := r.findOrder(); !order.IsZero() {
+				return Reading{}, r.errPruned(order)
+			}
+		}
 		if r.overloaded() && !r.confirmed() {
 			if r.backOff(wire.Read, attempt, link.Now().Sub(r.askedAt), byte(r.rotation())) {
 				continue

@@ -32,13 +32,18 @@ func (g Reading) unlessPruned() (Reading, error) {
 	r := g.read
 	order, ruledOut := r.findOrder()
 	if !order.IsZero() {
-		return Reading{}, WithMarks(ErrNoRevision, false, r.date(order).Verdict() == proof.Unanchored)
+		return Reading{}, r.errPruned(order)
 	}
 	if served := r.tally.Served(); served.Ref() == g.Ref() { // more heads may have come
 		g.Verified, g.Unsure = r.tally.Date(served, &g.route.Charter.Charter)
 	}
 	g.Unsure = g.Unsure || !ruledOut
 	return g, nil
+}
+
+// errPruned returns the error for a revision that an order has pruned.
+func (r *read) errPruned(order proof.Verified) error {
+	return WithMarks(ErrNoRevision, false, r.date(order).Verdict() == proof.Unanchored)
 }
 
 // findOrder asks the members that lack the named revision for an order that has pruned it. Any t members include an honest one that
