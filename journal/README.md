@@ -150,3 +150,4 @@ These were fixed after `df229703`:
 - [outside-378](bugs/outside-378.md): Changed files were not compared if a link led to their folder
 - [outside-379](bugs/outside-379.md): The reading room and the dashboard named wrong causes
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
+- [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written

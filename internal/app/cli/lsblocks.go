@@ -37,7 +37,7 @@ func (cmd *lsCommand) listBlocks(ctx context.Context, g *globals, c *client.Clie
 		if last == nil {
 			return
 		} else if !g.JSON {
-			fmt.Fprintf(out, "%s\t%v\t%v\n", harmless(last.Name), last.Revision, size(last.Size))
+			fmt.Fprintf(out, "%s\t%v\t%v\n", printable(last.Name), last.Revision, size(last.Size))
 			return
 		}
 		last.Unconfirmed, last.Gap = caveat.Unconfirmed || mayLack, caveat.Gap
