@@ -20,10 +20,7 @@ import (
 // openStore opens a peer's store, unless it holds the blocks of another network. The peer would
 // serve proofs that nobody here accepts, and could be evicted for that.
 func openStore(c *Config) (*store.Store, error) {
-	reached, err := readMark(c.Dir)
-	if err != nil {
-		return nil, err
-	}
+	reached, unknown := readMark(c.Dir)
 	s, err := store.Open(home.StorePath(c.Dir), store.Options{MaxBytes: c.MaxDiskBytes, Reached: reached, Log: c.Log})
 	if err != nil {
 		return nil, err
@@ -31,6 +28,15 @@ func openStore(c *Config) (*store.Store, error) {
 	if network, known := networkOf(s); known && network != c.Genesis.Network {
 		return nil, errors.Join(fmt.Errorf("%w: %s holds blocks of the network %.8s, not of %.8s; move it away, or start with that network's genesis",
 			home.ErrOtherNetwork, home.StorePath(c.Dir), network, c.Genesis.Network), s.Close())
+	}
+	if unknown != nil {
+		c.Log.Warn("the store may be from a backup, since its mark cannot be read", "err", unknown)
+		if err := s.Disown(); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		if s.SavedID() == s.ID() {
+			_ = os.Remove(home.MarkPath(c.Dir)) // or else the next start takes another id
+		}
 	}
 	return s, nil
 }
@@ -110,9 +116,9 @@ func readMark(dir string) (store.Mark, error) {
 	case err == nil && len(file) == 8:
 		return store.Mark(binary.BigEndian.Uint64(file)), nil
 	case err == nil:
-		err = fmt.Errorf("%s is damaged", home.MarkPath(dir))
+		return 0, fmt.Errorf("%s is damaged", home.MarkPath(dir))
 	}
-	return 0, fmt.Errorf("cannot tell whether the store has lost its latest records: %w; mend that file, or delete it to leave the check to the stewards", err)
+	return 0, err
 }
 
 // watchHealth times the disk, and reports each way in which it begins to fail. It leaves the saving of findings to upkeep, since the disk may hang.

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** `readMark` dropped the error.
 
-**Fix.** The peer does not start, and names the file. An absent or empty file still means that no mark was noted.
+**Fix.** The store takes a new id, as one that is behind its mark does. The peer reports that, and serves what it has. An absent or empty file still means that no mark was noted.
 
-**Cost.** Its operator must mend or delete the file.
+**Cost.** Its cohorts need a new term, in whose handover it does not count.
 
 **Test.** `TestAMarkThatCannotBeReadIsNotTakenForNone` in `internal/peer`.
