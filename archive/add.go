@@ -279,7 +279,7 @@ func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *sha
 		if newest != nil && !newest.Kept && contentOf(newest) != proof.ContentRoot(stored) {
 			u.Progress.Unmended.Add(1)
 		}
-		_, err := a.put(ctx, a.chunks, name, stored, client.PutOptions{Progress: func(bytes int) {
+		_, err := a.put(ctx, a.chunks, name, stored, client.PutOptions{Patience: u.spare.patience(), Progress: func(bytes int) {
 			alive()
 			share.advance(int(int64(bytes) * b.size / int64(len(stored))))
 		}})

@@ -113,3 +113,12 @@ func (r room) slack(needed int64, tight bool) *slack {
 
 // spend reports whether so many bytes were left. Once it has said no, it always does.
 func (s *slack) spend(bytes int64) bool { return s.bytes.Add(-bytes) >= 0 }
+
+// patience is how long to wait for a write that already counts, before making another. It is zero while every write
+// that can be under way could count twice. A minute is over twice what a cohort takes to go on without three members.
+func (s *slack) patience() time.Duration {
+	if s.bytes.Load() >= windowBytes {
+		return 0
+	}
+	return time.Minute
+}

@@ -51,6 +51,9 @@ type call struct {
 	limit *flow.Limit // nil if it needs no turn
 	turn  *flow.Turn
 
+	afterProposal time.Duration // see [PutOptions.Patience]
+	proposed      sync.Once
+
 	missed atomic.Bool // some node could not be reached
 	moving atomic.Bool // it has been waiting for bytes that moved
 
@@ -90,6 +93,13 @@ func (n *Network) link(ctx context.Context) (*rpc.Line, context.CancelFunc) {
 // Go implements [rpc.Caller].
 func (c *call) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
 	asked := time.Now()
+	if c.afterProposal > DefaultTimeout && rpc.Is[*wire.Propose](request) {
+		c.proposed.Do(func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.deadline = flow.NewDeadline(asked, c.afterProposal)
+		})
+	}
 	c.caller.Go(to, request, timeout, func(reply wire.Message, err error) {
 		if err == nil {
 			c.network.line.Answered(asked, time.Now())

@@ -29,6 +29,11 @@ type PutOptions struct {
 	// Set it only where a plain write would otherwise be made. See journal/replacing.md.
 	AcrossGap bool
 
+	// Patience is how long the write may wait for a stalled cohort once its proposal has left, if that is over [DefaultTimeout].
+	// A write that gives up then counts against the quota, and so does its repeat. It is zero so that a call fails soon.
+	// Set it when the quota has no room for both. See journal/bugs/archive-308.md.
+	Patience time.Duration
+
 	ifUnwritten bool // with IfAbsent, not if it is deleted
 
 	// Progress, if set, is told about how many more bytes of the data have reached
@@ -147,6 +152,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	}
 	call, copies := c.network.newCall(ctx), c.network.config.Genesis.CohortSize
 	defer func() { call.end(len(data), err) }()
+	call.afterProposal = o.Patience
 	cost := copies * writeOverheadBytes
 	if upload.InPieces(uint32(len(data))) {
 		copies = 1

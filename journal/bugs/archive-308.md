@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** A late chunk was written under up to eight names at once, each of which counts. Only the first name was looked at afterwards. And until some transfer had shown life, the names were tried one after another, whatever the cause of the failure.
 
-**Fix.** A second write of a chunk runs beside the first only within half of what the quota has to spare. Where the quota is in doubt, a chunk is looked for under all its names. After one failure the other names overlap, and none is tried if the stewards are the cause and nothing has moved.
+**Fix.** A second write of a chunk runs beside the first only within half of what the quota has to spare, and with little to spare a write whose proposal has left waits a minute for its cohort. Where the quota is in doubt, a chunk is looked for under all its names. After one failure the other names overlap, and none is tried if the stewards are the cause and nothing has moved.
 
-**Cost.** Near the quota a new chunk takes eight more small reads in each pass, and a stalled write is waited for. A write whose outcome is unknown can still count twice. Far from the quota, a diverted chunk is still sent once more, to its first name.
+**Cost.** Near the quota a new chunk takes eight more small reads in each pass, and a stalled write is waited for. The writes that are under way can still count twice, if the stall outlasts that minute, `--timeout` or the term. Far from the quota, a diverted chunk is still sent once more, to its first name.
 
-**Test.** `TestAPauseDoesNotSpendTheQuota`, `TestDivertedChunksAreNotCountedAsMissing` and `TestAnAddThatNoCohortCanTakeFailsSoon` in `archive`.
+**Test.** `TestAPauseDoesNotSpendTheQuota`, `TestDivertedChunksAreNotCountedAsMissing` and `TestAnAddThatNoCohortCanTakeFailsSoon` in `archive`, and `TestAPatientWriteWaitsLongerOnlyOnceItHasProposed` in `client`.
