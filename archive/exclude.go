@@ -12,10 +12,10 @@ import (
 //
 // The same text can be a glob, a name with brackets in it, or a path as the shell has completed it, and what is
 // published cannot be taken back. So it leaves out whatever any of those readings matches, and it is refused
-// unless a single one of them accounts for all of that.
+// unless a single one of them accounts for all of that. If git's reading matches anything, it must be that one.
 type exclusion struct {
 	text     string
-	readings []reading // at most 64
+	readings []reading // at most maxReadings, with git's first
 	doubts   []reading // what rsync would leave out and git would not; to meet any of that is a refusal
 	slips    []reading // what may have been meant, if the readings match nothing
 	invalid  error     // why the text is no glob, if it is not; it may still be a name
@@ -24,6 +24,11 @@ type exclusion struct {
 	first    string // the first path that was left out, if there is one
 	slip     string // the first that only a slip has matched
 }
+
+const (
+	maxReadings = 64
+	gitsReading = 1 << 0
+)
 
 // exclusions are all the patterns of one Add.
 type exclusions []*exclusion
@@ -36,6 +41,9 @@ func (list exclusions) leaveOut(s subject) (out bool, _ error) {
 			if r.matches(s) {
 				matching |= 1 << i
 			}
+		}
+		if matching&gitsReading != 0 {
+			matching = gitsReading
 		}
 		switch {
 		case matching == 0:

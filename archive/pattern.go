@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -144,6 +145,9 @@ func (p patternReader) read(patterns []string) (list exclusions, _ error) {
 		for _, text := range sortedSet(texts) {
 			x := p.exclusion(text)
 			x.readings = append(x.readings, asName...)
+			if len(x.readings) > maxReadings {
+				return nil, fmt.Errorf("%w: the pattern %q can be read in over %d ways", client.ErrBadInput, text, maxReadings)
+			}
 			list = append(list, x)
 		}
 	}
@@ -194,6 +198,7 @@ func newReading(glob string, in scope, dirsOnly bool) []reading {
 	if glob = starsInName.ReplaceAllLiteralString(glob, "**"); strings.HasSuffix(glob, "/**") { // which the matcher would take for the folder itself too
 		glob += "/*"
 	}
+	glob = classOrEscape.ReplaceAllStringFunc(glob, withoutSlash)
 	r := reading{glob: norm.NFC.String(asUTF8(glob)), scope: in, dirsOnly: dirsOnly}
 	if !doublestar.ValidatePattern(r.glob) {
 		return nil
@@ -203,6 +208,35 @@ func newReading(glob string, in scope, dirsOnly bool) []reading {
 		r.others[1] = ""
 	}
 	return []reading{r}
+}
+
+var (
+	classOrEscape = regexp.MustCompile(`(?s)\\.|\[(?:\\.|[^\\\]])+\]`)
+	classMember   = regexp.MustCompile(`(?s)\\?(.)(?:-\\?(.))?`)
+)
+
+// withoutSlash keeps a class within one name, which the matcher does not do by itself. It returns any other text as it is.
+func withoutSlash(class string) string {
+	if class[0] != '[' || class == "[!]" || class == "[^]" {
+		return class
+	} else if class[1] == '!' || class[1] == '^' {
+		return "[!/-/" + class[2:] // as a range, since a dash may follow
+	}
+	return "[" + classMember.ReplaceAllStringFunc(class[1:len(class)-1], func(member string) string {
+		ends := classMember.FindStringSubmatch(member)
+		low, high := ends[1], cmp.Or(ends[2], ends[1])
+		if low > "/" || high < "/" {
+			return member
+		}
+		member = "\x00-\x00" // which no name has, so that the class is not empty
+		if low < "/" {
+			member += `\` + low + "-."
+		}
+		if high > "/" {
+			member += `0-\` + high
+		}
+		return member
+	}) + "]"
 }
 
 // isName reports whether a pattern has no slash but at its end, and so is matched at every depth.
@@ -221,8 +255,8 @@ func (p patternReader) readings(text string, spell func(string) string) (reading
 	if below, ok := strings.CutPrefix(clean, p.name+"/"); ok { // rsync and tar begin a path with the folder's own name
 		readings = append(readings, newReading(spell(below), fromTop, dirsOnly)...)
 	}
-	// A wildcard does not lead from the working folder into the tree, or "*/x" would always have two meanings.
-	if first, _, _ := strings.Cut(text, "/"); !strings.Contains(first, "*") || p.has(p.working) {
+	// A path that begins with a wildcard does not lead into the tree from outside, or "*/x" and "/*/x" would always have two meanings.
+	if first, _, _ := strings.Cut(clean, "/"); !strings.Contains(first, "*") || !path.IsAbs(text) && p.has(p.working) {
 		from, rest := p.origin(text)
 		readings = append(readings, p.asPath(from, rest, spell)...)
 	}
@@ -279,15 +313,24 @@ func namesIn(text string) []string {
 // A link in the tree stands for itself. With a slash after it, it may also stand for what it leads to.
 func (p patternReader) asPath(from, text string, spell func(string) string) (readings []reading) {
 	names, slash := namesIn(text), strings.HasSuffix(text, "/")
-	at, left := p.follow(from, names)
-	if len(left) > 0 {
+	globFrom := func(at string, left []string) []reading {
 		return newReading(path.Join(escapeAll.Replace(at), spell(path.Join(left...))), onDisk, slash)
+	}
+	at, left := p.follow(from, names)
+	for i, name := range names[:len(names)-len(left)] {
+		if spell(name) != escapeAll.Replace(name) { // it is no less a glob for being the name of a file too
+			in, _ := p.follow(from, names[:i])
+			readings = append(readings, globFrom(in, names[i:])...)
+		}
+	}
+	if len(left) > 0 {
+		return append(readings, globFrom(at, left)...)
 	} else if len(names) == 0 {
 		return nil
 	}
 	in, _ := p.follow(from, names[:len(names)-1])
 	if named := filepath.Join(in, names[len(names)-1]); named != at && p.has(named) {
-		if readings = newReading(escapeAll.Replace(named), onDisk, false); !slash {
+		if readings = append(readings, newReading(escapeAll.Replace(named), onDisk, false)...); !slash {
 			return readings
 		}
 	}

@@ -151,3 +151,4 @@ These were fixed after `df229703`:
 - [outside-379](bugs/outside-379.md): The reading room and the dashboard named wrong causes
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
+- [archive-311](bugs/archive-311.md): `--exclude` dropped files that it did not name, and published some that it did

@@ -22,6 +22,12 @@ The matcher is `bmatcuk/doublestar`. It lacks named classes, which we spell out.
 
 `build/` once meant the top alone, and was refused if there was a deeper one. Git and rsync agree that it means every depth, so now it does.
 
+## Which reading decides
+
+At first any reading could account for all that was left out. So one that matched more than git's did won without a word, which [dropped files](bugs/archive-311.md).
+Now git's reading decides as soon as it matches anything: whatever only another reading matches is then a refusal. The others decide only for a pattern that means nothing to git in this tree.
+To drop them would bring back the first problem. To want all readings to agree would refuse `*.tmp` inside the tree, where as a path it matches only the top.
+
 ## What is left
 
 A mistyped name, such as `privte`, gets only a warning. `*.jpg` does not match `A.JPG` once it has matched anything else, as in git and rsync.
