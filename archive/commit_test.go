@@ -319,6 +319,9 @@ func TestABlockIsNotPutOverAFolder(t *testing.T) {
 		return err
 	}
 	check(t, errors.Join(put("block"), put("block")))
+	if err := put(catalogueName); !errors.Is(err, ErrWouldReplace) {
+		t.Errorf("a block over the list of folders gives %v", err)
+	}
 	check(t, put("tree"))
 	f, err := a.Add(t.Context(), treeOf(t, "a"), "tree", AddOptions{Replace: true})
 	check(t, err)

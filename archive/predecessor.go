@@ -38,6 +38,9 @@ func (a *Archive) PutBlock(ctx context.Context, name string, write func() (*clie
 // If the newest revision cannot be read, or a gap may hide it, the list of folders decides. With no confirmed answer the error is [client.ErrRefused].
 // It usually takes one round trip.
 func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecessor, sure bool, _ error) {
+	if IsPartOfList(name) {
+		return old, false, fmt.Errorf("%w: %q is a part of the list of folders", ErrWouldReplace, name)
+	}
 	// It goes without floors, since writing a block again is the way on for a client whose floor is above what is left.
 	seen, err := a.peek(ctx, name)
 	gap := hasGap(seen, err)

@@ -173,9 +173,9 @@ var chmod = (*os.File).Chmod
 
 // setAttributes gives an open file or folder its permissions and time, as far as the disk allows.
 func (r *restorer) setAttributes(file *os.File, name string, perm fs.FileMode, modified time.Time) error {
-	var failure error
-	if info, err := file.Stat(); err != nil || info.Mode()&^fs.ModeDir != perm&^fs.ModeDir {
-		failure = chmod(file, perm)
+	info, failure := file.Stat()
+	if failure == nil && info.Mode().Perm() != perm.Perm() {
+		failure = chmod(file, info.Mode()&^fs.ModePerm|perm.Perm()) // the sticky and set-id bits are not stored, so they stay
 	}
 	return r.unlessRefused(cmp.Or(failure, setTime(r.root, name, modified)))
 }
@@ -751,7 +751,7 @@ func (r *restorer) alreadyThere(e Entry) bool {
 // isAsNearAsItGets reports whether a file has the attributes that it would have if e were written again. A disk
 // may round them, ignore them or refuse them, so an empty draft shows what they would be.
 func (r *restorer) isAsNearAsItGets(have fs.FileInfo, e Entry) (near bool, refusal error) {
-	if have.Mode() == e.Perm && have.ModTime().Equal(e.Modified) {
+	if have.Mode().Perm() == e.Perm && have.ModTime().Equal(e.Modified) {
 		return true, nil
 	}
 	file, draft, err := newDraft(r.root, e.Path)

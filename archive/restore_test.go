@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -700,5 +701,32 @@ func TestARestoreMendsAFractionOfASecond(t *testing.T) {
 	check(t, f.Restore(t.Context(), dir, RestoreOptions{}))
 	if info, err := os.Stat(dir + "/page"); err != nil || !info.ModTime().Equal(exact) {
 		t.Errorf("the file has the time %v: %v", info.ModTime(), err)
+	}
+}
+
+func TestARestoreLeavesTheBitsThatAreNotStored(t *testing.T) {
+	a, _ := newArchive()
+	dir := treeOf(t, "shared/page")
+	check(t, errors.Join(os.Chmod(dir+"/shared", 0o777|fs.ModeSticky), os.Chmod(dir+"/shared/page", 0o755|fs.ModeSetgid)))
+	f, _ := add(t, a, dir, "tree")
+	want := snapshot(t, dir)
+	check(t, f.Restore(t.Context(), dir, RestoreOptions{}))
+	if got := snapshot(t, dir); !maps.Equal(got, want) {
+		t.Errorf("restored %v, want %v", got, want)
+	}
+}
+
+func TestTheTopFoldersPermissionsComeBack(t *testing.T) {
+	if knownbug.Open(t, "archive-313", "the top comes back as") {
+		return
+	}
+	a, _ := newArchive()
+	dir, out := treeOf(t, "page"), t.TempDir()+"/copy"
+	check(t, os.Chmod(dir, 0o701))
+	f, _ := add(t, a, dir, "tree")
+	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	info, err := os.Stat(out)
+	if check(t, err); info.Mode().Perm() != 0o701 {
+		t.Errorf("the top comes back as %v", info.Mode())
 	}
 }

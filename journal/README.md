@@ -45,6 +45,7 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
+- [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
 - [store-19](bugs/store-19.md): An owner can publish any number of proofs that it has kept back, though its quota is spent
@@ -152,3 +153,4 @@ These were fixed after `df229703`:
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
 - [archive-311](bugs/archive-311.md): `--exclude` dropped files that it did not name, and published some that it did
+- [archive-312](bugs/archive-312.md): `put` emptied the list of folders, and `restore` dropped a path and a sticky bit

@@ -156,7 +156,7 @@ func TestListsOfFoldersCannotFillAGatewaysMemory(t *testing.T) {
 		names = append(names, fmt.Sprint(i))
 		n.request("PUT", n.blocks()+names[i], manifest, n.authorization())
 	}
-	n.request("PUT", n.blocks()+".lanternpost/folders", []byte(strings.Join(names, "\n")), n.authorization())
+	n.request("PUT", n.blocks()+".lanternpost/folders?replace", []byte(strings.Join(names, "\n")), n.authorization())
 
 	home, _ := n.newHome()
 	public := n.through(home, "--cache-mib", "64")

@@ -103,9 +103,9 @@ func successorOf(t *testing.T, old *network) (moved script, move []string) {
 	return moved, []string{"move", "--from", old.Genesis, "--proofs", filepath.Join(t.TempDir(), "proofs")}
 }
 
-func saveText(t *testing.T, n *network, name, text string) {
+func saveText(t *testing.T, n *network, name, text string, flags ...string) {
 	t.Helper()
-	if r := lanternpost(n.Home, []byte(text), "put", name, "-"); r.code != done {
+	if r := lanternpost(n.Home, []byte(text), append([]string{"put", name, "-"}, flags...)...); r.code != done {
 		t.Fatal(r)
 	}
 	n.whole(name)
@@ -308,8 +308,8 @@ func TestAMoveKeepsTheGapOfAPrunedSupplement(t *testing.T) {
 	moved, move := successorOf(t, old)
 	owner := script{t, old, old.Home}
 	owner.exits(done, "add", t.TempDir(), "album")
-	saveText(t, old, supplement, "letters")
-	saveText(t, old, supplement, "maps")
+	saveText(t, old, supplement, "letters", "--replace")
+	saveText(t, old, supplement, "maps", "--replace")
 	var log []struct{ Revision string }
 	must(t, owner.exits(done, "log", supplement, "--json").decode(&log))
 	owner.exits(done, "prune", supplement, "--keep-from", log[0].Revision)
@@ -334,11 +334,11 @@ func TestAFolderThatIsAddedBeforeAMoveDoesNotHideTheOldOnes(t *testing.T) {
 	for _, name := range []string{"album", "letters", "maps"} {
 		script{t, old, old.Home}.exits(done, "add", t.TempDir(), name)
 	}
-	saveText(t, old, volume, "album")
-	saveText(t, old, supplement, "letters")
-	saveText(t, old, supplement, "maps")
+	saveText(t, old, volume, "album", "--replace")
+	saveText(t, old, supplement, "letters", "--replace")
+	saveText(t, old, supplement, "maps", "--replace")
 	moved.exits(done, "add", t.TempDir(), "new")
-	if r := lanternpost(moved.home, []byte("new"), "put", supplement, "-"); r.code != done {
+	if r := lanternpost(moved.home, []byte("new"), "put", supplement, "-", "--replace"); r.code != done {
 		t.Fatal(r)
 	}
 	for run := range 2 {

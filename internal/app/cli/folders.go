@@ -295,7 +295,7 @@ func resumable(ctx context.Context, err error, progress *archive.Progress) error
 type restoreCommand struct {
 	Name string `arg:"" help:"The name that it was added under."`
 	Dir  string `arg:"" path:"" help:"The folder to write into. Files of the same names are replaced."`
-	Path string `path:"" placeholder:"P" help:"Restore only this file or folder, in its usual place below DIR."`
+	Path string `path:"once" placeholder:"P" help:"Restore only this file or folder, in its usual place below DIR."`
 	versionFlag
 	caveatFlag
 }

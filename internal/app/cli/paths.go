@@ -18,10 +18,12 @@ import (
 // checkPaths refuses, before a command has done anything, the slips by which it would destroy a file.
 // It looks at the arguments that have a "path" tag. None of those may be given empty, as it is by an unset variable.
 //
+//	path:"once"     it selects what to do, so a second one must not take its place
 //	path:"in"       the command reads it
 //	path:"out"      the command replaces it
 //	path:"genesis"  the same, with a genesis, which may take the place of the one that was read
 func (g *globals) checkPaths(command *kong.Context) error {
+	given := make(map[*kong.Value]bool)
 	for _, step := range command.Path {
 		v := step.Positional
 		if step.Flag != nil && !slices.Contains(ignoredFlags(command), step.Flag.Name) {
@@ -29,7 +31,10 @@ func (g *globals) checkPaths(command *kong.Context) error {
 		}
 		if v != nil && v.Tag.Has("path") && v.Target.String() == "" {
 			return badInput("%s is empty, and must be a path", v.ShortSummary())
+		} else if v != nil && v.Tag.Get("path") == "once" && given[v] {
+			return badInput("%s can be given only once; run the command for each path", v.ShortSummary())
 		}
+		given[v] = true
 	}
 	values := slices.Clone(command.Selected().Positional)
 	for _, flag := range command.Flags() {

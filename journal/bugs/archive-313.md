@@ -1,0 +1,17 @@
+# archive-313: The added folder's own permissions and time are not kept
+
+Status: open.
+
+**Found by.** An independent test of the clients, on the real programs. Listed as `t-clients/4`.
+
+**How it showed.** A folder of mode 700 was added, and came back in a new folder with mode 755. That breaks P37.
+
+**Cause.** The manifest has no place for them.
+
+**Fix.** None was tried. It takes a new format of manifest, which `df229703` and its reading rooms could not read.
+
+**Cost.** None.
+
+**Test.** `TestTheTopFoldersPermissionsComeBack` in `archive`.
+
+**Meanwhile.** Make the target first, with the permissions that it should have.
