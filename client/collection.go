@@ -99,7 +99,7 @@ func (n *Network) Writers(ctx context.Context, collection proof.Key) (_ []proof.
 	link, cancel := n.link(ctx)
 	defer cancel()
 	defer n.diagnose(ctx, nil)(&err)
-	_ = council.Follow(link, n.verifier) // if no steward answers, the next call says so
+	n.followCouncil(link)
 	known, err := council.Collection(link, n.verifier, collection)
 	if errors.Is(err, wire.ErrUnregistered) {
 		return nil, fmt.Errorf("%w: the collection %v is not registered", ErrAbsent, collection)
@@ -107,6 +107,15 @@ func (n *Network) Writers(ctx context.Context, collection proof.Key) (_ []proof.
 		return nil, fmt.Errorf("%w: the stewards have not shown the collection's writers: %v", ErrRefused, err)
 	}
 	return known.Writers, nil
+}
+
+// followCouncil learns who serves now. Retired stewards would show an old entry, and the new ones' could not be checked.
+// If none answers, the next call says so.
+func (n *Network) followCouncil(link rpc.Link) {
+	if council.Follow(link, n.verifier) != nil {
+		_, _ = n.quorum.Refresh(link, proof.BlockID{}, nil) // the peers that we have met may know of other stewards
+		_ = council.Follow(link, n.verifier)
+	}
 }
 
 // amendPause is the rest between two looks at the registry.
@@ -118,14 +127,8 @@ func (n *Network) amend(ctx context.Context, owner proof.Secret, change func(*re
 	link, cancel := n.link(ctx)
 	defer cancel()
 	defer n.diagnose(ctx, nil)(&err)
-	var submitted, askedPeers bool
-	for {
-		// Retired stewards would show an old entry, and the new ones' could not be checked. If none answers, the next call says so.
-		if council.Follow(link, n.verifier) != nil && !askedPeers {
-			askedPeers = true
-			_, _ = n.quorum.Refresh(link, proof.BlockID{}, nil) // the peers that we have met may know of other stewards
-			continue
-		}
+	var submitted bool
+	for n.followCouncil(link); ; _ = council.Follow(link, n.verifier) {
 		known, err := council.Collection(link, n.verifier, owner.Key())
 		if err == nil || errors.Is(err, wire.ErrUnregistered) {
 			body := change(known)

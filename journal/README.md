@@ -154,3 +154,6 @@ These were fixed after `df229703`:
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
 - [archive-311](bugs/archive-311.md): `--exclude` dropped files that it did not name, and published some that it did
 - [archive-312](bugs/archive-312.md): `put` emptied the list of folders, and `restore` dropped a path and a sticky bit
+- [stewards-341](bugs/stewards-341.md): A vote that was never counted was reported as carried
+- [stewards-342](bugs/stewards-342.md): An invitation that was reported and listed as cancelled still admitted
+- [stewards-343](bugs/stewards-343.md): A peer's dashboard did not follow the council

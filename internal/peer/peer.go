@@ -87,6 +87,7 @@ type Peer struct {
 	known      atomic.Pointer[map[proof.Key]bool]
 	metrics    *metrics
 	witness    *home.Witness
+	councils   *home.Successions
 	line       lineMeter
 	running    context.Context // ends when Run is to return
 }
@@ -109,6 +110,7 @@ func Open(c Config) (_ *Peer, err error) {
 	if p.identity, err = home.Identity(c.Dir); err != nil {
 		return nil, err
 	}
+	p.councils = home.OpenSuccessions(c.Dir, p.verifier)
 	if p.witness, err = home.OpenWitness(c.Dir, p.verifier); err != nil {
 		return nil, err
 	}

@@ -55,6 +55,16 @@ func (n *network) growToSeven() []*daemon {
 	return n.stewards[4:]
 }
 
+// runPeer runs a real peer until the test ends.
+func (n *network) runPeer(dir string, g *proof.Genesis) *peerd.Peer {
+	p, err := peerd.Open(peerd.Config{Dir: dir, Genesis: g, Listen: []string{"/ip4/127.0.0.1/tcp/0"}, Invitation: n.token.String()})
+	n.must(err)
+	ended := make(chan error)
+	go func() { ended <- p.Run(n.Context()) }()
+	n.Cleanup(func() { <-ended })
+	return p
+}
+
 func (n *network) awaitWait(d *daemon, want wire.Wait) {
 	n.Helper()
 	n.eventually("say what is wrong", func() error {
@@ -102,12 +112,7 @@ func TestASecondHistoryStopsWhenAPeerShowsTheLaterCouncil(t *testing.T) {
 
 	current := *n.genesis
 	current.Successions = n.verifier.Successions()
-	p, err := peerd.Open(peerd.Config{Dir: t.TempDir(), Genesis: &current, Listen: []string{"/ip4/127.0.0.1/tcp/0"}, Invitation: n.token.String()})
-	n.must(err)
-	ctx, cancel := context.WithCancel(context.Background())
-	ended := make(chan error)
-	go func() { ended <- p.Run(ctx) }()
-	defer func() { cancel(); <-ended }()
+	n.runPeer(t.TempDir(), &current)
 	for _, d := range founders {
 		n.awaitWait(d, wire.WaitForked)
 		if _, err := call[*wire.Ledger](n.client, d, new(wire.AskLedger)); err == nil {
@@ -144,4 +149,23 @@ func TestAStewardKeepsItsLedgerWhenACheckpointContradictsIt(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(intact.config.Dir, "consensus", "replaced")); err == nil {
 		t.Error("its ledger has been replaced")
 	}
+}
+
+func TestAPeersHomeAndDashboardFollowTheCouncil(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	n.start(n.stewards...)
+	dir := t.TempDir()
+	dashboard := n.dial(n.runPeer(dir, n.genesis).Genesis())
+	owner := n.register(n.replaceFounders(4)[0])
+	n.eventually("the dashboard's reader finds the stewards", func() error {
+		_, err := dashboard.Writers(context.Background(), owner)
+		return err
+	})
+	n.eventually("the home's genesis has the changes", func() error {
+		if g, err := home.Genesis(dir); err != nil || len(g.Successions) < 4 {
+			return errors.Join(err, errors.New("it lacks some"))
+		}
+		return nil
+	})
 }

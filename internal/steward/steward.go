@@ -87,7 +87,7 @@ type steward struct {
 	markKeeping markKeeping
 	roomFound   atomic.Pointer[time.Time] // see watchRoom
 	witness     *home.Witness
-	successions successionFile
+	successions *home.Successions
 	testified   *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
 	peerClocks  peerClocks
 	stamps      stampBatcher
@@ -191,8 +191,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		markKeeping: markKeeping{files: markFiles{dir: c.Dir}, wake: make(chan struct{}, 1)},
 		seated:      make(chan seating, 64),
 	}
-	s.successions.dir, s.successions.verifier = c.Dir, s.verifier
-	s.successions.load()
+	s.successions = home.OpenSuccessions(c.Dir, s.verifier)
 	s.spent.Store(new(wire.Spent))
 	s.peerServer = stewardship.New(stewardship.Config{
 		ID: identity.Key(), Verifier: s.verifier, Marks: loadMarks(c.Dir), Read: s.read, CaughtUp: s.replica.caughtUp.Load,

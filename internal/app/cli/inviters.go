@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -72,11 +73,23 @@ type shownInvitation struct {
 	Used     int        `json:"used"`
 	Uses     int        `json:"uses,omitempty"`
 	Expires  time.Time  `json:"expires,omitzero"`
+	// CancelledBy is set if the state is "open unless made by".
+	CancelledBy []proof.Key `json:"cancelled_by,omitempty"`
+}
+
+// isStopped reports whether an invitation is cancelled, whichever of the inviters made it.
+// The ledger learns who did only when it is first used.
+func isStopped(status *record.InvitationStatus, inviters []proof.Key) bool {
+	uncancelled := func(inviter proof.Key) bool { return !slices.Contains(status.CancelledBy, inviter) }
+	return status.Cancelled() || status.Invitation == nil && !slices.ContainsFunc(inviters, uncancelled)
 }
 
 func showInvitation(status record.InvitationStatus, inviters []proof.Key) shownInvitation {
 	shown, in := shownInvitation{ID: status.ID, State: "cancelled", Used: status.Used}, status.Invitation
 	if in == nil {
+		if !isStopped(&status, inviters) {
+			shown.State, shown.CancelledBy = "open unless made by", status.CancelledBy
+		}
 		return shown
 	}
 	shown.Inviter, shown.For, shown.Operator, shown.Uses = in.Inviter, in.For.String(), in.Operator, in.Uses
@@ -110,7 +123,11 @@ func (*listInvitationsCommand) Run(ctx context.Context, g *globals) error {
 		list, rows := []shownInvitation{}, []string{"ID\tSTATE\tUSED\tFOR\tINVITER\tOPERATOR"}
 		for _, status := range known {
 			in := showInvitation(status, inviters)
-			row := fmt.Sprintf("%v\t%s\tnever\t\t\t", in.ID, in.State)
+			state := in.State
+			for _, key := range in.CancelledBy {
+				state += " " + key.Short()
+			}
+			row := fmt.Sprintf("%v\t%s\tnever\t\t\t", in.ID, state)
 			if in.Used > 0 {
 				row = fmt.Sprintf("%v\t%s\t%d of %d\t%s\t%s\t%s", in.ID, in.State, in.Used, in.Uses, in.For, in.Inviter.Short(), printable(in.Operator))
 			}
@@ -145,8 +162,19 @@ func (cmd *cancelInvitationCommand) Run(ctx context.Context, g *globals) error {
 		case !own && inviter != proof.Key{}:
 			return badInput("the invitation was made by %v; only that key or the stewards may cancel it", inviter)
 		}
-		if err := council.Cancel(link, v, secret, id); err != nil {
+		makers := []proof.Key{inviter}
+		if !own {
+			if makers, err = council.Inviters(link, v); err != nil {
+				return fromStewards(err)
+			}
+		}
+		status, err := council.Cancel(link, v, secret, id)
+		if err != nil {
 			return fmt.Errorf("cancel invitation %v: %w", id, fromStewards(err))
+		}
+		if !isStopped(status, makers) {
+			return fmt.Errorf("%w: the invitation %v is cancelled only if %s made it, which its id does not show; give the whole invitation, or have the stewards vote to cancel it",
+				client.ErrUnknown, id, secret.Key().Short())
 		}
 		return g.print(map[string]proof.Hash{"cancelled": id}, "cancelled the invitation %v", id)
 	})

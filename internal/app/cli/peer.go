@@ -119,13 +119,6 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 			return err
 		}
 		n.log.Info("limits, where 0 is none", "max_disk", size(limits.DiskBytes), "max_bandwidth", size(limits.BytesPerSecond))
-		var reader *client.Network // the dashboard looks at the network as any reader would
-		if n.web != nil {
-			if reader, err = client.Dial(client.Config{Genesis: n.genesis}); err != nil {
-				return err
-			}
-			defer reader.Close()
-		}
 		p, err := peer.Open(peer.Config{
 			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce, MapPort: !n.reach.NoPortMapping, Invitation: invitation,
 			MaxDiskBytes: limits.DiskBytes, MaxBytesPerSecond: limits.BytesPerSecond, Log: n.log, Metrics: n.metrics,
@@ -141,7 +134,14 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) er
 		}
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		if reader != nil {
+		if n.web != nil {
+			reader, err := client.Dial(client.Config{Genesis: p.Genesis()}) // the dashboard looks at the network as any reader would
+			if err != nil {
+				stop()
+				_ = p.Run(ctx) // which only closes it
+				return err
+			}
+			defer reader.Close()
 			n.web.Handle("GET /", dashboard.New(ctx, dashboard.Config{Client: reader.Client(proof.Secret{}, nil), Peer: p.Usage, Timeout: g.timeout()}))
 		}
 		return runPeer(ctx, p, n.dir, leave)

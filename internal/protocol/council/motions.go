@@ -3,6 +3,7 @@ package council
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,7 +15,12 @@ import (
 
 // agreed returns the reply that a quorum of the stewards give alike, once it is one that ready accepts.
 // Any two quorums share an honest steward, so no reply is older than one that was returned before.
-func agreed[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Message, ready func(R) bool) (reply R, err error) {
+func agreed[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Message, ready func(R) bool) (R, error) {
+	return concur(link, v, request, ready, func(reply R) proof.Hash { return proof.Digest("reply", reply) })
+}
+
+// concur is agreed for replies that are alike if they have the same gist, which must not be zero.
+func concur[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Message, ready func(R) bool, gist func(R) proof.Hash) (reply R, err error) {
 	stewards, latest := v.Council(), make(map[proof.Key]proof.Hash)
 	asked := make(map[proof.Key]bool)
 	for until := link.Now().Add(Timeout); link.Now().Before(until) && link.Err() == nil; {
@@ -37,7 +43,7 @@ func agreed[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Messa
 			if reply, err = rpc.As[R](a); err != nil || ready != nil && !ready(reply) {
 				continue
 			}
-			latest[a.From.ID] = proof.Digest("reply", reply)
+			latest[a.From.ID] = gist(reply)
 			differs := func(s proof.Steward) bool { return latest[s.ID] != latest[a.From.ID] }
 			if len(slices.DeleteFunc(slices.Clone(stewards), differs)) >= stewards.Quorum() {
 				return reply, nil
@@ -61,7 +67,7 @@ func Motions(link rpc.Link, v *proof.Verifier) ([]record.OpenMotion, error) {
 var ErrUnconfirmed = errors.New("it was sent, but the stewards have not confirmed it")
 
 // Vote casts or withdraws a steward's vote, and returns the stewards whose votes for the
-// motion are then open. After a vote that carried the motion, there are none.
+// motion are then open. After a vote there are none only if the motion has been seen to take effect.
 func Vote(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vote) ([]proof.Key, error) {
 	return VoteBy(link, v, voter, vote, time.Time{})
 }
@@ -69,6 +75,7 @@ func Vote(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vot
 // VoteBy is Vote for a link that lasts until a deadline. It waits for a slow ledger
 // for as long as that leaves time to take the vote back.
 func VoteBy(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.Vote, deadline time.Time) ([]proof.Key, error) {
+	changes := len(v.Successions())
 	before, err := agreed[*wire.Motions](link, v, &wire.ListMotions{Voter: voter.Key()}, nil)
 	if err != nil {
 		return nil, err
@@ -87,14 +94,31 @@ func VoteBy(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.V
 		return nil, err
 	}
 	if after.Serial != tx.Serial && !stands(after) {
-		return nil, fmt.Errorf("%w: another vote of this steward has overtaken it", ErrUnconfirmed)
+		return nil, errOvertaken
 	}
-	return votersFor(after, &vote.Motion), nil
+	voters := votersFor(after, &vote.Motion)
+	switch {
+	case len(voters) == 0 && !vote.Withdraw:
+		err := seeEffect(link, v, &vote.Motion, changes)
+		for err != nil && link.Err() == nil && link.Now().Before(deadline) {
+			err = seeEffect(link, v, &vote.Motion, changes)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: the motion is not open, and has not been seen to take effect; if the council has changed meanwhile, the votes are void and must be cast again", ErrUnconfirmed)
+		}
+	case slices.Contains(voters, voter.Key()) == vote.Withdraw:
+		return nil, errOvertaken
+	}
+	return voters, nil
 }
 
-// nextSerial steps on by the time, so that two votes which start from the same serial differ, and the later is the higher.
-// The ledger's serial then shows which was applied. A clock that is far ahead blocks no later vote, since each starts from the last.
-func nextSerial(last uint64, now time.Time) uint64 { return last + uint64(max(now.UnixMilli(), 1)) }
+var errOvertaken = fmt.Errorf("%w: another vote of this steward has overtaken it", ErrUnconfirmed)
+
+// nextSerial goes by the time, so that the later of two votes is the higher, and by chance, so that they differ whatever the clock shows.
+// The ledger's serial then shows which was applied. A clock that is far ahead blocks no later vote, since each exceeds the last.
+func nextSerial(last uint64, now time.Time) uint64 {
+	return max(last, uint64(max(now.UnixNano(), 0))) + 1 + rand.Uint64N(uint64(time.Millisecond))
+}
 
 func votersFor(motions *wire.Motions, motion *record.Motion) []proof.Key {
 	for _, m := range motions.Open {
@@ -171,16 +195,24 @@ func Invitations(link rpc.Link, v *proof.Verifier) (all []record.InvitationStatu
 	}
 }
 
-// Cancel stops one of an inviter's own invitations. That it was stopped before is no error.
-func Cancel(link rpc.Link, v *proof.Verifier, inviter proof.Secret, invitation proof.Hash) error {
+// Cancel has the ledger note that an inviter cancels an invitation, and returns what the ledger then has of it.
+// That stops the invitation only if this inviter made it. That it was stopped before is no error.
+func Cancel(link rpc.Link, v *proof.Verifier, inviter proof.Secret, invitation proof.Hash) (*record.InvitationStatus, error) {
 	tx := record.Sign(v.Genesis().Network, inviter, &record.Cancel{Invitation: invitation})
-	_, err := settle(link, v, tx, time.Time{}, &wire.ListInvitations{From: invitation}, func(page *wire.Invitations) bool {
-		return slices.ContainsFunc(page.Invitations, func(s record.InvitationStatus) bool {
-			return s.ID == invitation && slices.Contains(s.CancelledBy, inviter.Key())
-		})
+	page, err := settle(link, v, tx, time.Time{}, &wire.ListInvitations{From: invitation}, func(page *wire.Invitations) bool {
+		status := statusIn(page, invitation)
+		return status.Overruled || slices.Contains(status.CancelledBy, inviter.Key())
 	})
-	if errors.Is(err, wire.ErrMissing) {
-		return nil
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return statusIn(page, invitation), nil
+}
+
+// statusIn returns what a page that begins at an invitation has of it.
+func statusIn(page *wire.Invitations, id proof.Hash) *record.InvitationStatus {
+	if len(page.Invitations) > 0 && page.Invitations[0].ID == id {
+		return &page.Invitations[0]
+	}
+	return &record.InvitationStatus{ID: id}
 }

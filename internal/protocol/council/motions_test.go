@@ -163,3 +163,38 @@ func TestAVoteWaitsForASlowLedgerUntilItIsTimeToTakeItBack(t *testing.T) {
 		}
 	}
 }
+
+// The ledger shows the vote's serial and no open motion, as it does when another vote had that serial, or the council has changed.
+func TestAMotionIsCarriedOnlyIfItsEffectIsSeen(t *testing.T) {
+	net := prooftest.New(3, 4)
+	subject := proof.Key{7}
+	for _, action := range []record.Action{
+		record.Nominate, record.Pardon, record.Evict, record.AddInviter, record.RemoveInviter,
+		record.CancelInvitation, record.WriteOff, record.SetQuota, record.RaiseLevel, record.Acknowledge,
+	} {
+		shown := new(wire.Motions)
+		link := rpctest.NewLink(net.Now.Std(), time.Hour, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch m := request.(type) {
+			case *wire.Submit:
+				shown = &wire.Motions{Serial: m.Tx.Serial}
+				return new(wire.Done), time.Millisecond
+			case *wire.AskLedger:
+				return &wire.Ledger{Successions: make([]proof.Succession, 1), Levels: new(wire.LevelReport)}, time.Millisecond
+			case *wire.ListInvitations:
+				if action == record.RemoveInviter {
+					return &wire.Invitations{Inviters: []proof.Key{subject}}, time.Millisecond
+				}
+				return new(wire.Invitations), time.Millisecond
+			case *wire.ListPeers:
+				return new(wire.Peers), time.Millisecond
+			case *wire.FetchCollection:
+				return new(wire.Collections), time.Millisecond
+			}
+			return shown, time.Millisecond
+		})
+		motion := record.Motion{Action: action, Subject: proof.Hash(subject), Stewards: net.Genesis.Stewards, Level: record.Level5, Bytes: 1}
+		if voters, err := council.Vote(link, net.Verifier(), net.Stewards[0], &record.Vote{Motion: motion}); !errors.Is(err, council.ErrUnconfirmed) {
+			t.Errorf("%v: voters %v: %v", action, voters, err)
+		}
+	}
+}
