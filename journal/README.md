@@ -157,3 +157,5 @@ These were fixed after `df229703`:
 - [stewards-341](bugs/stewards-341.md): A vote that was never counted was reported as carried
 - [stewards-342](bugs/stewards-342.md): An invitation that was reported and listed as cancelled still admitted
 - [stewards-343](bugs/stewards-343.md): A peer's dashboard did not follow the council
+- [stewards-344](bugs/stewards-344.md): A pruned collection stayed over its quota at former members
+- [stewards-345](bugs/stewards-345.md): An outage or a split reopened a spent quota

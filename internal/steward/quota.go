@@ -4,9 +4,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/protocol/ledger"
 	"lanternpost.org/lanternpost/internal/protocol/quota"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
@@ -21,6 +25,7 @@ const cohortsPerVisit = 32
 // watchQuotas takes one census after another, while any collection has a quota.
 func (s *steward) watchQuotas() {
 	quotas, version := make(map[proof.Key]int64), uint64(0)
+	last, saved := quota.Recalled(s.spentBefore), s.spent.Load().Edition
 	for s.sleep(s.timing.Heartbeat.Std()) {
 		if !s.replica.caughtUp.Load() || s.seat() < 0 {
 			continue
@@ -33,18 +38,51 @@ func (s *steward) watchQuotas() {
 			}
 		}
 		if len(quotas) > 0 {
-			census = s.takeCensus(quotas)
+			census = s.takeCensus(quotas, last)
 		}
-		if census != nil {
-			s.lastCount.Store(&count{census, began})
+		if census == nil {
+			return
+		}
+		last = census
+		s.lastCount.Store(&count{census, began})
+		if spent := s.spent.Load(); spent.Edition != saved && s.saveSpent(spent.Collections, census) == nil { // or else after the next round
+			saved = spent.Edition
 		}
 	}
 }
 
+// spentFile has the totals of the collections that have spent their quotas, so that a restart of the stewards lifts no verdict.
+const spentFile = "spent"
+
+var spentFormat = codec.Format{Name: "file of spent quotas", Magic: "LPQ", Version: 1}
+
+func (s *steward) saveSpent(collections []proof.Key, census *quota.Census) error {
+	var totals wire.Weights
+	for _, collection := range collections {
+		totals.Weights = append(totals.Weights, wire.Weight{Collection: collection, Bytes: census.Bytes(collection)})
+	}
+	return durable.WriteFile(filepath.Join(s.Dir, spentFile), spentFormat.Encode(&totals), 0o600)
+}
+
+// loadSpent passes over a file that is missing or damaged, for which the other stewards' verdicts and the next census make up.
+func (s *steward) loadSpent() {
+	var totals wire.Weights
+	if file, err := os.ReadFile(filepath.Join(s.Dir, spentFile)); err != nil || spentFormat.Decode(file, &totals) != nil {
+		return
+	}
+	var collections []proof.Key
+	for _, w := range totals.Weights {
+		collections = append(collections, w.Collection)
+	}
+	s.spentBefore = totals.Weights
+	s.setSpent(collections)
+}
+
 // takeCensus stops a collection as soon as a part of the round shows it to be
 // spent, and lets one go on only when the whole round does not. It returns nil if the steward stops meanwhile.
-func (s *steward) takeCensus(quotas map[proof.Key]int64) *quota.Census {
+func (s *steward) takeCensus(quotas map[proof.Key]int64, last *quota.Census) *quota.Census {
 	census := quota.NewCensus(s.Genesis.Threshold, ledger.Query(s.read, (*ledger.State).Status).Cohorts, quotas)
+	census.Follow(last)
 	var from proof.BlockID
 	for {
 		var cohorts []quota.Cohort

@@ -4,7 +4,7 @@
 // what touches the world: it answers peers from memory, watches for silence,
 // gathers signatures on epochs, folds stamps, and audits the accused.
 //
-// Its folder holds the files identity.key, genesis.json, epochs, marks, marks.log and witnessed, and the folders
+// Its folder holds the files identity.key, genesis.json, epochs, marks, marks.log, spent and witnessed, and the folders
 // consensus and epoch log. While the other stewards have the ledger, only the key is irreplaceable:
 // the rest comes from those stewards.
 package steward
@@ -100,6 +100,7 @@ type steward struct {
 	recalls     sync.WaitGroup // the tasks that fetch other stewards' marks
 	epochLog    epochlog.Dir
 	spent       atomic.Pointer[wire.Spent]
+	spentBefore []wire.Weight // as of the last run
 	lastCount   atomic.Pointer[count]
 	seated      chan seating // peers to nudge
 }
@@ -193,6 +194,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	}
 	s.successions = home.OpenSuccessions(c.Dir, s.verifier)
 	s.spent.Store(new(wire.Spent))
+	s.loadSpent()
 	s.peerServer = stewardship.New(stewardship.Config{
 		ID: identity.Key(), Verifier: s.verifier, Marks: loadMarks(c.Dir), Read: s.read, CaughtUp: s.replica.caughtUp.Load,
 		SignedEpoch: s.signedEpoch, Spent: s.spent.Load, Now: time.Now, LastBlock: func() time.Time { return s.replica.appliedAt },

@@ -23,7 +23,7 @@ const RecordBytes = 2 << 10
 const MaxWeights = 1 << 14
 
 // Weigh goes from a steward to a member of the cohort of Prefix. The reply is
-// Weights, or ErrMissing if the member has yet to weigh that seat.
+// Weights, or ErrMissing if the member has yet to weigh that seat while it is open.
 type Weigh struct {
 	Prefix proof.Prefix
 }

@@ -88,6 +88,10 @@ type Peer struct {
 func New(c Config) *Peer {
 	p, id := &Peer{config: c}, c.Identity.Key()
 	p.weights.Uptime = c.Uptime
+	p.weights.Open = func(seat proof.Prefix) bool {
+		standing, _ := p.Member.Standing(seat.First())
+		return standing.Open
+	}
 	p.Member = cohort.NewMember(cohort.Config{
 		ID: id, VotingKey: c.VotingKey, Store: c.Store, Verifier: c.Verifier, Uptime: c.Uptime,
 		MayWrite:     p.mayWrite,

@@ -19,12 +19,29 @@ import (
 
 const weighTimeout = 2 * time.Second
 
-// A Census is one round of all cohorts. Its memory grows with the collections, not the cohorts.
+// maxRemembered bounds the weights that a census keeps for the next, at about 50 bytes each.
+const maxRemembered = 1 << 20
+
+// maxWeight is the most that a cohort counts for, so that no sum can wrap.
+const maxWeight = 1 << 48
+
+// A Census is one round of all cohorts.
+//
+// A member that gives no answer could have any weight, so the answers only bound a cohort's. Within those bounds
+// the cohort keeps its weight from the last round. If it has none, as after a split or a merge, each collection
+// keeps its last total, as far as the bounds allow. So a count falls only on the word of members.
 type Census struct {
 	threshold int
 	outliers  int
 	quotas    map[proof.Key]int64
 	tallies   map[proof.Key]*tally
+
+	doubts  map[proof.Key]int64 // how much more than its tally a collection may have
+	unbound bool                // too few members of a new cohort have answered to say even that
+
+	weights, lastWeights map[proof.Prefix]map[proof.Key]int64
+	remembered           int
+	lastTotals           map[proof.Key]int64
 }
 
 type tally struct {
@@ -40,7 +57,28 @@ func (t *tally) total() int64 { return t.rest + t.heaviest[0]*int64(len(t.heavie
 // to inflate it. A large network will have a few such cohorts, and one must not
 // be able to shut every collection, so the very heaviest count only as much as the next.
 func NewCensus(threshold, cohorts int, quotas map[proof.Key]int64) *Census {
-	return &Census{threshold, int(math.Sqrt(float64(cohorts)) / 8), quotas, make(map[proof.Key]*tally)}
+	return &Census{
+		threshold: threshold, outliers: int(math.Sqrt(float64(cohorts)) / 8), quotas: quotas,
+		tallies: make(map[proof.Key]*tally), doubts: make(map[proof.Key]int64),
+		weights: make(map[proof.Prefix]map[proof.Key]int64), lastTotals: make(map[proof.Key]int64),
+	}
+}
+
+// Recalled returns a past round of which only some totals are known.
+func Recalled(totals []wire.Weight) *Census {
+	c := &Census{unbound: true, lastTotals: make(map[proof.Key]int64)}
+	for _, w := range totals {
+		c.lastTotals[w.Collection] = w.Bytes
+	}
+	return c
+}
+
+// Follow makes c, which has visited nobody yet, the round after last.
+func (c *Census) Follow(last *Census) {
+	c.lastWeights = last.weights
+	for collection := range c.quotas {
+		c.lastTotals[collection] = last.Bytes(collection)
+	}
 }
 
 // A Cohort is whom to ask about a prefix.
@@ -51,10 +89,11 @@ type Cohort struct {
 
 // Visit asks the members of some cohorts, all at once, and counts what they say.
 func (c *Census) Visit(link rpc.Link, cohorts []Cohort) {
-	claims := make(map[wire.Message]map[proof.Key][]int64)
+	claims, replies := make(map[wire.Message]map[proof.Key][]int64), make(map[wire.Message]int)
+	var requests []wire.Message
 	for _, cohort := range cohorts {
 		request := &wire.Weigh{Prefix: cohort.Prefix}
-		claims[request] = make(map[proof.Key][]int64)
+		requests, claims[request] = append(requests, request), make(map[proof.Key][]int64)
 		for _, member := range cohort.Members {
 			link.Ask(member, request, weighTimeout)
 		}
@@ -66,16 +105,47 @@ func (c *Census) Visit(link rpc.Link, cohorts []Cohort) {
 		}
 		if reply, err := rpc.As[*wire.Weights](a); err == nil && claims[a.Request] != nil {
 			c.note(claims[a.Request], reply.Weights)
+			replies[a.Request]++
 		}
 	}
-	for _, byCollection := range claims {
-		for collection, weights := range byCollection {
-			slices.Sort(weights)
-			if len(weights) >= c.threshold {
-				c.add(collection, weights[len(weights)-c.threshold])
-			}
+	for i, cohort := range cohorts {
+		c.count(cohort.Prefix, claims[requests[i]], len(cohort.Members)-replies[requests[i]])
+	}
+}
+
+// count adds a cohort of which so many members have given no answer.
+func (c *Census) count(prefix proof.Prefix, claims map[proof.Key][]int64, silent int) {
+	last, known := c.lastWeights[prefix]
+	for collection := range last {
+		claims[collection] = append(claims[collection], 0) // it counts even if nobody names it
+	}
+	weights, sure := make(map[proof.Key]int64), known || silent < c.threshold
+	c.unbound = c.unbound || !sure
+	for collection, said := range claims {
+		slices.Sort(said)
+		least, most := highest(said, c.threshold), highest(said, c.threshold-silent)
+		if weight := min(max(last[collection], least), most); weight > 0 {
+			weights[collection] = weight
+			c.add(collection, weight)
+		}
+		if !known && most > least {
+			c.doubts[collection], sure = min(c.doubts[collection]+most-least, math.MaxInt64/4), false
 		}
 	}
+	if c.remembered += len(weights); sure && c.remembered <= maxRemembered {
+		c.weights[prefix] = weights
+	}
+}
+
+// highest returns the nth highest of some sorted weights. Zeros follow the lowest, and there is no bound before the first.
+func highest(sorted []int64, nth int) int64 {
+	switch {
+	case nth < 1:
+		return maxWeight
+	case nth > len(sorted):
+		return 0
+	}
+	return min(sorted[len(sorted)-nth], maxWeight)
 }
 
 // note gives one member one say on each collection.
@@ -94,8 +164,6 @@ func (c *Census) add(collection proof.Key, weight int64) {
 		t = &tally{heaviest: make([]int64, c.outliers+1)}
 		c.tallies[collection] = t
 	}
-	const maxWeight = 1 << 48 // so that no sum can wrap
-	weight = min(weight, maxWeight)
 	at, _ := slices.BinarySearch(t.heaviest, weight)
 	all := slices.Insert(t.heaviest, at, weight)
 	t.rest, t.heaviest = min(t.rest+all[0], math.MaxInt64/2), append(all[:0], all[1:]...)
@@ -103,8 +171,8 @@ func (c *Census) add(collection proof.Key, weight int64) {
 
 // Spent returns the collections that have reached their quota in the cohorts visited so far, in order.
 func (c *Census) Spent() (spent []proof.Key) {
-	for collection, t := range c.tallies {
-		if t.total() >= c.quotas[collection] {
+	for collection, quota := range c.quotas {
+		if c.Bytes(collection) >= quota {
 			spent = append(spent, collection)
 		}
 	}
@@ -114,8 +182,13 @@ func (c *Census) Spent() (spent []proof.Key) {
 
 // Bytes returns what a collection has in the cohorts visited so far.
 func (c *Census) Bytes(collection proof.Key) int64 {
+	var counted int64
 	if t := c.tallies[collection]; t != nil {
-		return t.total()
+		counted = t.total()
 	}
-	return 0
+	unseen := max(c.lastTotals[collection]-counted, 0)
+	if !c.unbound {
+		unseen = min(unseen, c.doubts[collection])
+	}
+	return counted + unseen
 }

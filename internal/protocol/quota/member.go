@@ -36,10 +36,12 @@ func cohortLimit(quota int64, prefix proof.Prefix) int64 {
 
 // A Tracker keeps the weights of a peer's seats, to judge writes by and to tell the stewards. The zero value has none.
 type Tracker struct {
-	Uptime func() time.Duration // without it, an owner gets no more tries for waiting
+	Uptime func() time.Duration    // without it, an owner gets no more tries for waiting
+	Open   func(proof.Prefix) bool // if set, whether a seat has been taken over, and so has all its revisions
 
-	mu    sync.Mutex
-	seats map[proof.Prefix]weighing
+	mu     sync.Mutex
+	seats  map[proof.Prefix]weighing
+	strays map[proof.Key]int64 // what lay outside the seats at the last Update
 
 	overdrafts map[account]*overdraft
 	reprieves  map[account]*reprieve
@@ -54,13 +56,14 @@ type account struct {
 
 type weighing struct {
 	of      fingerprint.Summary
+	whole   bool // the seat was open
 	proven  map[proof.Key]int64
 	weights map[proof.Key]int64 // with pending proposals, which a writer need never publish
 	held    map[proof.Key]int64 // in the whole store, just before
 }
 
 // Check says why a member, seated under a prefix, may not vote for a change to a collection
-// that has a quota. Spent is the stewards' verdict. What the member holds itself is a
+// that has a quota. Spent is the stewards' verdict. What the member's seats hold is a
 // part of the collection, so it can refuse on that too, without waiting for them.
 func (tr *Tracker) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, change *proof.Change, quota int64, spent bool) error {
 	refusal := tr.room(s, seat, bid.Collection, store.Weight(change.Size), quota, spent)
@@ -82,7 +85,7 @@ func (tr *Tracker) Check(s *store.Store, seat proof.Prefix, bid *proof.Bid, chan
 // room says why a collection has no room for so many more bytes in a seat.
 func (tr *Tracker) room(s *store.Store, seat proof.Prefix, collection proof.Key, size, quota int64, spent bool) error {
 	held, limit := s.CollectionWeight(collection), cohortLimit(quota, seat)
-	if spent || held+size > quota {
+	if spent || held-tr.stray(collection)+size > quota {
 		return fmt.Errorf("%w: its %s, old revisions and unfinished writes included, leave no room for this; to free some, delete a block and then prune it",
 			wire.ErrQuota, humanize.Bytes(uint64(quota)))
 	}
@@ -119,14 +122,21 @@ func (tr *Tracker) outweighs(s *store.Store, seat proof.Prefix, collection proof
 // Update weighs the seats, and forgets all others.
 func (tr *Tracker) Update(s *store.Store, seats []*wire.Route) error {
 	held, seated := s.CollectionWeights(), make(map[proof.Prefix]bool)
+	strays := make(map[proof.Key]int64)
+	maps.Copy(strays, held)
 	for _, route := range seats {
 		seated[route.Charter.Prefix] = true
 		if err := tr.weigh(s, route.Charter.Prefix, held); err != nil {
 			return err
 		}
+		for collection, bytes := range tr.last(route.Charter.Prefix).weights {
+			strays[collection] -= bytes
+		}
 	}
+	maps.DeleteFunc(strays, func(_ proof.Key, bytes int64) bool { return bytes <= 0 })
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
+	tr.strays = strays
 	maps.DeleteFunc(tr.seats, func(prefix proof.Prefix, _ weighing) bool { return !seated[prefix] })
 	maps.DeleteFunc(tr.overdrafts, func(a account, _ *overdraft) bool { return !seated[a.seat] })
 	maps.DeleteFunc(tr.reprieves, func(a account, _ *reprieve) bool { return !seated[a.seat] })
@@ -135,8 +145,9 @@ func (tr *Tracker) Update(s *store.Store, seats []*wire.Route) error {
 
 // weigh reads the revisions of a seat only if they have changed since it was last weighed.
 func (tr *Tracker) weigh(s *store.Store, prefix proof.Prefix, held map[proof.Key]int64) error {
-	summary, err := s.Summary(prefix)
 	w := tr.last(prefix)
+	w.whole = tr.Open == nil || tr.Open(prefix)
+	summary, err := s.Summary(prefix)
 	if err == nil && (w.weights == nil || w.of != summary) {
 		w.proven, err = s.Weigh(prefix)
 	}
@@ -160,6 +171,13 @@ func (tr *Tracker) weigh(s *store.Store, prefix proof.Prefix, held map[proof.Key
 	return nil
 }
 
+// stray returns what the store has of a collection from former seats. No order to prune reaches that, so it does not count.
+func (tr *Tracker) stray(collection proof.Key) int64 {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	return tr.strays[collection]
+}
+
 func (tr *Tracker) last(prefix proof.Prefix) weighing {
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
@@ -169,7 +187,7 @@ func (tr *Tracker) last(prefix proof.Prefix) weighing {
 // Answer replies to a steward, about the collections that are limited.
 func (tr *Tracker) Answer(r *wire.Weigh, limited func(proof.Key) bool) wire.Message {
 	w := tr.last(r.Prefix)
-	if w.weights == nil {
+	if !w.whole {
 		return wire.Fail(wire.ErrMissing)
 	}
 	var list []wire.Weight

@@ -438,3 +438,27 @@ func TestWhatACollectionHasFreedGivesItNoMoreTries(t *testing.T) {
 		t.Errorf("%d more tries passed", passed)
 	}
 }
+
+func TestWhatAFormerSeatLeftBehindDoesNotCountAgainstAQuota(t *testing.T) {
+	net := prooftest.New(5, 7)
+	s, p := storetest.NewDisk(proof.StoreID{1}).Open(), net.Seat(proof.Prefix{}).Commit("atlas", 1, make([]byte, 100))
+	v, err := net.Verifier().Verify(p, net.Now)
+	if err == nil {
+		_, err = s.AddProof(v, nil)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	former := p.Proposal.Block().Prefix(1)
+	other := proof.Prefix{Bits: former.Bits ^ 1<<63, Len: 1}
+	var tracker Tracker
+	for _, seat := range []proof.Prefix{former, other} {
+		if err := tracker.Update(s, []*wire.Route{{Charter: net.Seat(seat).Charter}}); err != nil {
+			t.Fatal(err)
+		}
+		err := tracker.Check(s, seat, &p.Proposal.Bid, &proof.Change{Size: 100}, store.Weight(100), false)
+		if errors.Is(err, wire.ErrQuota) != (seat == former) {
+			t.Errorf("seated at %v, with a whole quota at %v: %v", seat, former, err)
+		}
+	}
+}
