@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/survey"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -34,7 +35,7 @@ func (n *Network) Redeem(ctx context.Context, owner proof.Secret, invitation str
 	admission := token.Admit(owner.Key())
 	offered := cmp.Or(admission.Invitation.QuotaBytes, math.MaxInt64) // zero is no limit
 	var smaller error
-	err = n.amend(ctx, owner, func(known *record.Collection) *record.Register {
+	changed, err := n.amend(ctx, owner, func(known *record.Collection) *record.Register {
 		if known == nil {
 			known = new(record.Collection)
 		} else if quota := cmp.Or(known.QuotaBytes, math.MaxInt64); offered <= quota {
@@ -46,37 +47,50 @@ func (n *Network) Redeem(ctx context.Context, owner proof.Secret, invitation str
 		used = true
 		return &record.Register{Previous: known.Version, Writers: known.Writers, Admission: admission}
 	})
-	err = cmp.Or(err, smaller)
+	if err = cmp.Or(err, smaller); err == nil && changed {
+		err = n.awaitPeers(ctx, proof.Bid{Collection: owner.Key()}, true)
+	}
 	return used && err == nil, err
 }
 
 // Grant lets writer write to owner's collection. The writer needs the returned
-// grant: see [Client.WithGrant].
+// grant: see [Client.WithGrant]. It is ErrBadInput if the collection has 64 writers already.
 func (n *Network) Grant(ctx context.Context, owner proof.Secret, writer proof.Key) (*proof.Grant, error) {
-	err := n.amend(ctx, owner, func(known *record.Collection) *record.Register {
+	var full error
+	changed, err := n.amend(ctx, owner, func(known *record.Collection) *record.Register {
 		switch {
 		case known == nil:
 			return new(record.Register) // for the stewards to refuse
 		case known.Allows(writer):
 			return nil
+		case len(known.Writers) >= record.MaxWriters:
+			full = fmt.Errorf(`grant: %w: a collection has at most %d writers besides its owner; revoke one of those that "lanternpost writers" lists`, ErrBadInput, record.MaxWriters)
+			return nil
 		}
 		return &record.Register{Previous: known.Version, Writers: append(slices.Clone(known.Writers), writer)}
 	})
+	grant := proof.NewGrant(n.config.Genesis.Network, owner, writer)
+	if err = cmp.Or(err, full); err == nil && changed {
+		err = n.awaitPeers(ctx, proof.Bid{Collection: owner.Key(), Grant: grant}, true)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return proof.NewGrant(n.config.Genesis.Network, owner, writer), nil
+	return grant, nil
 }
 
 // Revoke stops writer from writing any more. What it has written stays. It is ErrBadInput
 // if writer is the owner, who cannot be stopped, or is not among the collection's [Network.Writers].
+//
+// It returns nil only once no cohort can save a write of that key. If some cohort does not show that, it waits
+// until the leases there have ended, which takes 50 s on a public network. It is ErrUnknown if ctx ends first.
 func (n *Network) Revoke(ctx context.Context, owner proof.Secret, writer proof.Key) error {
 	if writer == owner.Key() {
 		return fmt.Errorf("revoke: %w: %v is the owner's own key, which can always write", ErrBadInput, writer)
 	}
 	var first uint64 // the version of the first entry seen
 	var listed bool
-	err := n.amend(ctx, owner, func(known *record.Collection) *record.Register {
+	changed, err := n.amend(ctx, owner, func(known *record.Collection) *record.Register {
 		if known == nil {
 			return nil
 		}
@@ -88,6 +102,9 @@ func (n *Network) Revoke(ctx context.Context, owner proof.Secret, writer proof.K
 		others := slices.DeleteFunc(slices.Clone(known.Writers), func(k proof.Key) bool { return k == writer })
 		return &record.Register{Previous: known.Version, Writers: others}
 	})
+	if err == nil && changed { // even if it was not listed, since an earlier call may have been cut short here
+		err = n.awaitPeers(ctx, proof.Bid{Collection: owner.Key(), Grant: proof.NewGrant(n.config.Genesis.Network, owner, writer)}, false)
+	}
 	if err == nil && !listed {
 		return fmt.Errorf(`revoke: %w: nobody was stopped, since %v is no writer of this collection: it is mistyped, or was revoked already; "lanternpost writers" lists them`, ErrBadInput, writer)
 	}
@@ -121,36 +138,56 @@ func (n *Network) followCouncil(link rpc.Link) {
 // amendPause is the rest between two looks at the registry.
 const amendPause = 100 * time.Millisecond
 
-// amend submits what change asks for until the registry's entry satisfies it,
-// and then waits for the heartbeat that brings the news to every peer.
-func (n *Network) amend(ctx context.Context, owner proof.Secret, change func(*record.Collection) *record.Register) (err error) {
+// amend submits what change asks for until the registry's entry satisfies it, and reports whether it has submitted anything.
+func (n *Network) amend(ctx context.Context, owner proof.Secret, change func(*record.Collection) *record.Register) (submitted bool, err error) {
 	link, cancel := n.link(ctx)
 	defer cancel()
 	defer n.diagnose(ctx, nil)(&err)
-	var submitted bool
 	for n.followCouncil(link); ; _ = council.Follow(link, n.verifier) {
 		known, err := council.Collection(link, n.verifier, owner.Key())
 		if err == nil || errors.Is(err, wire.ErrUnregistered) {
 			body := change(known)
 			if body == nil {
-				break
+				return submitted, nil
 			}
 			submitted = true
 			err = council.Submit(link, n.verifier, record.Sign(n.config.Genesis.Network, owner, body), true)
 		}
 		if errors.Is(err, wire.ErrForbidden) || errors.Is(err, wire.ErrInvalid) {
-			return fmt.Errorf("%w: the stewards refuse: %w", ErrForbidden, err)
+			return false, fmt.Errorf("%w: the stewards refuse: %w", ErrForbidden, err)
 		}
 		if rpc.Sleep(link, amendPause) != nil {
-			return fmt.Errorf("%w: the ledger has not confirmed the change: %v", ErrUnknown, err)
+			return false, fmt.Errorf("%w: the ledger has not confirmed the change: %v", ErrUnknown, err)
 		}
 	}
-	if submitted {
-		// On a public network this is longer than a call may go without progress, so it waits outside the call.
+}
+
+// awaitPeers waits until the peers go by a change that the ledger has, which allows or forbids the writer of a bid.
+//
+// A member that has not heard of it can win a lease for one more lease, and votes until that ends. So a revocation
+// holds after two leases, whoever is cut off. A new writer waits only for cohorts that are seen to turn it away.
+func (n *Network) awaitPeers(ctx context.Context, bid proof.Bid, allowed bool) error {
+	timing := &n.config.Genesis.Timing
+	certain, uptake := time.Now().Add(2*timing.LeaseWait()), survey.UptakeUnknown
+	// On a public network a pause is longer than a call may go without progress, so it is outside the calls.
+	waiting, stop := context.WithDeadline(ctx, certain)
+	defer stop()
+	for pause := timing.Heartbeat.Std() * 5 / 4; waiting.Err() == nil; pause = timing.Heartbeat.Std() / 2 {
 		select {
-		case <-time.After(n.config.Genesis.Timing.Heartbeat.Std() * 5 / 4):
-		case <-ctx.Done(): // it is done, whether or not we stay
+		case <-time.After(pause):
+			link, cancel := n.link(waiting)
+			if seen := n.surveyor().Uptake(link, bid, allowed); seen != survey.UptakeUnknown || waiting.Err() == nil {
+				uptake = seen
+			}
+			cancel()
+		case <-waiting.Done():
 		}
+		if uptake == survey.TakenUp || allowed && uptake == survey.UptakeUnknown {
+			return nil
+		}
+	}
+	if left := time.Until(certain); left > 0 {
+		return fmt.Errorf("%w: the ledger has the change, but some peers may not go by it for another %v", ErrUnknown, (left + time.Second).Truncate(time.Second))
 	}
 	return nil
 }

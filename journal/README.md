@@ -159,3 +159,6 @@ These were fixed after `df229703`:
 - [stewards-343](bugs/stewards-343.md): A peer's dashboard did not follow the council
 - [stewards-344](bugs/stewards-344.md): A pruned collection stayed over its quota at former members
 - [stewards-345](bugs/stewards-345.md): An outage or a split reopened a spent quota
+- [stewards-346](bugs/stewards-346.md): A revoked writer saved writes after `revoke` had returned
+- [stewards-347](bugs/stewards-347.md): An expired invitation admitted after a long outage
+- [stewards-348](bugs/stewards-348.md): The 65th grant was refused as a malformed encoding

@@ -466,3 +466,24 @@ func (s startSpy) Go(to proof.Contact, request wire.Message, timeout time.Durati
 	}
 	s.Caller.Go(to, request, timeout, done)
 }
+
+// The stewards return from a long outage, and the peers have yet to bear their clocks out.
+func TestAnExpiredInvitationAdmitsNobodyWhileALeapIsHeldBack(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	var skew atomic.Int64
+	for _, d := range n.stewards {
+		d.config.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+	}
+	n.start(n.stewards...)
+	for _, p := range n.join(n.stewards[0], 4) {
+		p.clock.Store(new(time.Duration))
+	}
+	n.route(n.stewards[0])
+	offer := record.Offer{For: record.ForCollections, Uses: 1, Expires: proof.At(time.Now().Add(time.Hour))}
+	token, owner := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), offer), proof.NewSecret()
+	skew.Store(int64(30 * 24 * time.Hour))
+	if n.submit(n.stewards[0], owner, &record.Register{Admission: token.Admit(owner.Key())}) == nil {
+		t.Error("the collection was admitted")
+	}
+}

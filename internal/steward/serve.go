@@ -131,6 +131,9 @@ func (s *steward) submit(m *wire.Submit) error {
 	if err != nil {
 		return stewardship.Refusal(err)
 	}
+	if err := s.checkExpiry(m.Tx.Body); err != nil {
+		return err
+	}
 	// Charged to the signer, and only for what is new, so that nobody can use up another's rate.
 	if !s.submitters.Take(time.Now(), m.Tx.Sender) {
 		return errTooOften

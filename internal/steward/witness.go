@@ -48,7 +48,8 @@ func (s *steward) allTestified() bool {
 	})
 }
 
-// mostPeers reports whether something is true of more peers than half of the live ones, or none is live.
+// mostPeers reports whether something is true of more peers than half of the live ones.
+// Until a cohort has been seated there is nobody to ask and no charter at stake, and it is true.
 func (s *steward) mostPeers(is func(proof.Key) bool) bool {
 	return ledger.Query(s.read, func(l *ledger.State) bool {
 		live, count := l.Status().Peers[record.Live], 0
@@ -57,7 +58,7 @@ func (s *steward) mostPeers(is func(proof.Key) bool) bool {
 				count++
 			}
 		}
-		return live == 0 || 2*count > live
+		return live == 0 && l.Status().Cohorts == 0 || 2*count > live
 	})
 }
 

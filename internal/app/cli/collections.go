@@ -54,7 +54,7 @@ func (cmd *registerCommand) Run(ctx context.Context, g *globals) error {
 const grantPrefix = "lpg1-"
 
 type grantCommand struct {
-	Writer proof.Key `arg:"" help:"What \"lanternpost key\" shows in the writer's home."`
+	Writer proof.Key `arg:"" help:"What \"lanternpost key\" shows in the writer's home. A collection has at most 64 writers besides its owner."`
 }
 
 func (cmd *grantCommand) Run(ctx context.Context, g *globals) error {
