@@ -162,3 +162,8 @@ These were fixed after `df229703`:
 - [stewards-346](bugs/stewards-346.md): A revoked writer saved writes after `revoke` had returned
 - [stewards-347](bugs/stewards-347.md): An expired invitation admitted after a long outage
 - [stewards-348](bugs/stewards-348.md): The 65th grant was refused as a malformed encoding
+- [stewards-349](bugs/stewards-349.md): `nominate` counted on a newcomer that would not vote
+- [stewards-350](bugs/stewards-350.md): One flipped bit in the version of `epochs` stopped a steward
+- [stewards-351](bugs/stewards-351.md): A founding with IPv6 addresses never began
+- [stewards-352](bugs/stewards-352.md): A missing steward was not named, and a read-only disk was blamed on the firewall
+- [stewards-353](bugs/stewards-353.md): With two of seven stewards down, a third of the ledger's commands timed out

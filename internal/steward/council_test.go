@@ -14,6 +14,7 @@ import (
 	peerd "lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/steward"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -490,5 +491,20 @@ func TestNominateCountsNoNewcomerThatIsTooOld(t *testing.T) {
 		if err := steward.CheckNomination(link, net.Verifier(), append(slices.Clone(net.Genesis.Stewards), newcomer)); (err == nil) != allowed {
 			t.Errorf("at %+v: %v", levels, err)
 		}
+	}
+}
+
+func TestNominateDoesNotCountOnANewcomerThatWouldWaitForADeadSteward(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	founders, newcomer := slices.Clone(n.stewards), n.newSteward()
+	n.must(home.MarkUsed(newcomer.config.Dir)) // as if its key had been copied in
+	n.start(founders...)
+	n.launch(newcomer)
+	next, link := append(slices.Clone(n.genesis.Stewards), newcomer.Steward), rpc.NewLink(context.Background(), n.client)
+	n.eventually("allow it while all run", func() error { return steward.CheckNomination(link, n.verifier, next) })
+	founders[3].stop()
+	if steward.CheckNomination(link, n.verifier, next) == nil {
+		t.Error("a change that would stop the ledger is allowed")
 	}
 }

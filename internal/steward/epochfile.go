@@ -34,13 +34,15 @@ func openEpochFile(path string, log *slog.Logger) (*epochFile, map[proof.Term]pr
 		return nil, nil, err
 	}
 	epochs := make(map[proof.Term]proof.SignedEpoch)
-	// A file with a damaged magic is started afresh, but one of another version is left alone.
-	if len(b) > len(epochFormat.Magic) && bytes.HasPrefix(b, []byte(epochFormat.Magic)) {
-		body, err := epochFormat.CutHeader(b)
-		if err != nil {
-			return nil, nil, fmt.Errorf("%s has %w", path, err)
+	// A file with a damaged magic is started afresh, but one of a later version is left alone.
+	if header := len(epochFormat.Header()); len(b) >= header && bytes.HasPrefix(b, []byte(epochFormat.Magic)) {
+		_, otherVersion := epochFormat.CutHeader(b)
+		version := b[header-1]
+		epochs, b = parseEpochs(b[header:])
+		// No checksum covers the version. As in [codec.Format.RefuseNewer], it is damaged if it is not the next and the rest is sound.
+		if version == epochFormat.Version+1 || version > epochFormat.Version && len(b) > 0 {
+			return nil, nil, fmt.Errorf("%s has %w; run the newer program, or move the file away, and the other stewards will supply it", path, otherVersion)
 		}
-		epochs, b = parseEpochs(body)
 	}
 	if len(b) > 0 {
 		log.Warn("dropping the damaged end of a file; the other stewards will supply its signatures", "file", path, "bytes", len(b))

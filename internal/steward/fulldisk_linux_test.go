@@ -158,6 +158,7 @@ func TestAStewardWithAFullDiskSaysThatItIsStalled(t *testing.T) {
 		}
 		fill()
 		says(true)
+		n.awaitWait(d, wire.WaitForRoom)
 		n.must(os.Remove(filepath.Join(dir, "filler")))
 		says(false)
 	})

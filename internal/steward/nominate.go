@@ -45,8 +45,8 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 		}
 	}
 	var caughtUp int
-	running := candidates{faults: serving.Faults()}
-	for until := l.Now().Add(council.Timeout); (caughtUp < need || running.able() < next.Quorum()) && l.Waiting() > 0; {
+	running := candidates{faults: serving.Faults(), next: next}
+	for until := l.Now().Add(council.Timeout); (caughtUp < need || running.able() < running.needed()) && l.Waiting() > 0; {
 		a, ok := l.Next(until)
 		if !ok {
 			break
@@ -68,6 +68,9 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 		case !stays && a.Err == nil: // it has the key, has opened its folder, and has lately found room
 			if waiting, ok := a.Reply.(*wire.Waiting); ok {
 				running.programs = append(running.programs, waiting.Runs)
+				if waiting.Wait == wire.WaitToBeLetInForgetful {
+					running.forgetful = append(running.forgetful, a.From.ID)
+				}
 			}
 		}
 	}
@@ -80,15 +83,28 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 	case running.able() < next.Quorum():
 		return fmt.Errorf("nominate: the new council needs %d stewards, but only %d run a release that supports level %d; upgrade the others first",
 			next.Quorum(), running.able(), running.level())
+	case running.able() < running.needed():
+		return fmt.Errorf("nominate: the key of the newcomer %s was not made in its folder, so it will not vote until %d of the others answer, but only %d are running; "+
+			"start the missing ones, or give it a new key with \"lanternpost key\" in an empty folder", running.forgetful[0].Short(), running.needed()-1, running.able()-1)
 	}
 	return nil
 }
 
 // candidates are the stewards of a next council that are running.
 type candidates struct {
-	programs []wire.Program
-	levels   []record.Level // that the serving stewards say is in force, or agreed on
-	faults   int            // how many of those may be lying
+	programs  []wire.Program
+	levels    []record.Level // that the serving stewards say is in force, or agreed on
+	faults    int            // how many of those may be lying
+	forgetful []proof.Key    // the newcomers who cannot tell that they have never voted
+	next      proof.Council
+}
+
+// needed returns how many must be running. A forgetful one votes only once it has heard a quorum of the others, or all of them.
+func (c *candidates) needed() int {
+	if len(c.forgetful) == 0 {
+		return c.next.Quorum()
+	}
+	return min(c.next.Quorum()+1, len(c.next))
 }
 
 // level returns the highest that an honest steward has named.

@@ -81,6 +81,29 @@ func TestEpochIsServedWithExactlyAQuorumAndSurvivesATornFile(t *testing.T) {
 	}
 }
 
+func TestNoFlippedBitInTheVersionOfTheEpochFileStopsASteward(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "epochs")
+	open := func(version byte) (int, error) {
+		file := appendEpoch(append([]byte(epochFormat.Magic), version), &prooftest.New(3, 4).Epoch(proof.Hash{1})[0].Epoch)
+		if err := os.WriteFile(path, file, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		f, epochs, err := openEpochFile(path, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return 0, err
+		}
+		return len(epochs), f.close()
+	}
+	for bit := range 8 {
+		if epochs, err := open(epochFormat.Version ^ 1<<bit); err != nil || epochs != 1 {
+			t.Errorf("with bit %d flipped it has %d epochs: %v", bit, epochs, err)
+		}
+	}
+	if _, err := open(epochFormat.Version + 1); err == nil {
+		t.Error("a file of the next version was opened")
+	}
+}
+
 func FuzzEpochFile(f *testing.F) {
 	f.Add(appendEpoch(nil, &prooftest.New(3, 4).Epoch(proof.Hash{1})[0].Epoch))
 	f.Fuzz(func(_ *testing.T, b []byte) { parseEpochs(b) })

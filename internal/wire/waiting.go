@@ -19,15 +19,16 @@ func (*AskWaiting) Code(*codec.Coder) {}
 type Wait uint8
 
 const (
-	NoWait           Wait = iota
-	WaitToBeLetIn         // it is not in the council
-	WaitForQuorum         // too few stewards answer to agree on anything
-	WaitForAll            // too few of those who answer are voting, and all of them may have come back from backups
-	WaitForgetful         // it has forgotten its votes, and has not heard a quorum of the others
-	WaitForLedger         // nobody who answers has the ledger, or has it as far as a signed epoch shows it to go
-	WaitForRoom           // its disk is full, so it cannot open its ledger
-	WaitForked            // its ledger has gone on without a change of council that a quorum has signed
-	WaitContradicted      // the checkpoint that the others offer contradicts its ledger
+	NoWait                 Wait = iota
+	WaitToBeLetIn               // it is not in the council
+	WaitForQuorum               // too few stewards answer to agree on anything
+	WaitForAll                  // too few of those who answer are voting, and all of them may have come back from backups
+	WaitForgetful               // it has forgotten its votes, and has not heard a quorum of the others
+	WaitForLedger               // nobody who answers has the ledger, or has it as far as a signed epoch shows it to go
+	WaitForRoom                 // its disk is full, so it cannot open its ledger
+	WaitForked                  // its ledger has gone on without a change of council that a quorum has signed
+	WaitContradicted            // the checkpoint that the others offer contradicts its ledger
+	WaitToBeLetInForgetful      // as WaitToBeLetIn, and nothing shows that it has never voted
 )
 
 // Waiting is a steward's word on its own part in consensus. It is for operators, and nothing is decided by it.

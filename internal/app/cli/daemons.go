@@ -47,7 +47,7 @@ func (f hostFlag) server(addr string) gateway.Server {
 
 // nodeFlags are what peers and stewards have in common.
 type nodeFlags struct {
-	Listen []string `placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640)."`
+	Listen []string `placeholder:"HOST:PORT" help:"Where to listen; a multiaddr will do too (default: 0.0.0.0:4640, and for a steward also [::]:4640)."`
 	// Announce spares a peer from finding out where it can be reached, and from relays and port mapping. That gain was not
 	// measured. It is off because most volunteers are behind a home router, and a peer finds its address by itself. Give it if your
 	// public address is fixed. See journal/nat.md.
@@ -133,8 +133,18 @@ type stewardCommand struct {
 	Without []proof.Key `placeholder:"ID" help:"Do not wait for this steward, which is off for good. Whatever only it has of the ledger is lost. Repeat for each."`
 }
 
+// stewardListen returns where a steward listens by default. The address that others have for it may be of either family, or a name.
+func stewardListen() []string {
+	trial, err := net.Listen("tcp6", "[::]:0")
+	if err != nil { // this machine has no IPv6
+		return []string{defaultListen}
+	}
+	trial.Close()
+	return []string{defaultListen, strings.Replace(defaultListen, "0.0.0.0", "[::]", 1)}
+}
+
 func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
-	asGiven := func(string) (home.Reach, error) { return cmd.over(home.Reach{}), nil }
+	asGiven := func(string) (home.Reach, error) { return cmd.over(home.Reach{Listen: stewardListen()}), nil }
 	return cmd.run(ctx, g, asGiven, func(n node) error {
 		if cmd.Found {
 			if err := home.MarkUnused(n.dir); err != nil {

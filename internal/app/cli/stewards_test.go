@@ -3,7 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"net"
 	"reflect"
+	"slices"
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
@@ -29,6 +31,19 @@ func TestAStewardsAddressesAreChecked(t *testing.T) {
 			if _, err := parse(pair[0], pair[1]); sound && err != nil || !sound && !errors.Is(err, client.ErrBadInput) {
 				t.Errorf("%q: %v", pair, err)
 			}
+		}
+	}
+}
+
+func TestAStewardListensOnBothFamiliesByDefault(t *testing.T) {
+	want := []string{"0.0.0.0:4640"}
+	if l, err := net.Listen("tcp6", "[::1]:0"); err == nil {
+		l.Close()
+		want = append(want, "[::]:4640")
+	}
+	for _, addr := range want {
+		if !slices.Contains(stewardListen(), addr) {
+			t.Errorf("it listens on %v, without %s", stewardListen(), addr)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package council
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,6 +48,9 @@ func Explain(s *wire.Waiting) string {
 	switch {
 	case s.Wait == wire.WaitToBeLetIn:
 		return "is not in the council, and waits until the stewards have voted for it with `nominate`."
+	case s.Wait == wire.WaitToBeLetInForgetful:
+		return "is not in the council, and waits until the stewards have voted for it with `nominate`. " +
+			"Its key was not made in its folder, so it may have voted before, and will need a quorum of the others to start."
 	case s.Wait == wire.WaitForQuorum:
 		return fmt.Sprintf("waits for %s, because too few stewards answer to agree on anything. Start them, or check their addresses.", missing)
 	case s.Wait == wire.WaitForAll:
@@ -71,17 +75,29 @@ func Explain(s *wire.Waiting) string {
 const giveUpLedger = "To have a steward give up its history, stop it, move all but identity.key and genesis.json out of its folder, and start it again."
 
 // ExplainAll returns a sentence or two for each group of stewards that say the same of their trouble, in the order of their seats.
+// If some have answered, it also names those who have not.
 func ExplainAll(stewards proof.Council, answers map[proof.Key]*wire.Waiting) (sentences []string) {
 	var troubles []string
 	who := make(map[string][]proof.Key)
+	var silent []proof.Key
 	for _, s := range stewards {
-		if answer := answers[s.ID]; answer != nil {
-			if trouble := Explain(answer); trouble != "" {
-				if who[trouble] = append(who[trouble], s.ID); len(who[trouble]) == 1 {
-					troubles = append(troubles, trouble)
-				}
+		if answers[s.ID] == nil {
+			silent = append(silent, s.ID)
+			continue
+		}
+		// A steward that waits for its disk has closed its port, so that is no fault of a firewall.
+		answer := *answers[s.ID]
+		answer.Unreached = slices.DeleteFunc(slices.Clone(answer.Unreached), func(id proof.Key) bool {
+			return answers[id] != nil && answers[id].Wait == wire.WaitForRoom
+		})
+		if trouble := Explain(&answer); trouble != "" {
+			if who[trouble] = append(who[trouble], s.ID); len(who[trouble]) == 1 {
+				troubles = append(troubles, trouble)
 			}
 		}
+	}
+	if len(silent) > 0 && len(silent) < len(stewards) {
+		sentences = append(sentences, fmt.Sprintf("There is no answer from the %s.", names(silent)))
 	}
 	for _, trouble := range troubles {
 		subject := "The"

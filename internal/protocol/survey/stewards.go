@@ -167,12 +167,19 @@ func (l *ledger) stewardship(g *proof.Genesis, council proof.Council) Stewardshi
 	return s
 }
 
-// troubles asks the stewards what keeps them from voting, unless all that answer are well. It may be called on a nil ledger.
+// troubles names the stewards who do not answer, and asks the rest what keeps them from voting, unless they are well.
+// It may be called on a nil ledger.
 func (l *ledger) troubles(link rpc.Link, g *proof.Genesis, stewards proof.Council) []string {
-	if l != nil && !l.busy && l.stewardship(g, stewards).CutOff == 0 {
-		return nil
+	answers := make(map[proof.Key]*wire.Waiting)
+	if l != nil {
+		for _, s := range l.heard {
+			answers[s.ID] = new(wire.Waiting)
+		}
 	}
-	return council.ExplainAll(stewards, council.AskWaiting(link, stewards, stragglerGrace))
+	if l == nil || l.busy || l.stewardship(g, stewards).CutOff > 0 {
+		maps.Copy(answers, council.AskWaiting(link, stewards, stragglerGrace))
+	}
+	return council.ExplainAll(stewards, answers)
 }
 
 // stalled allows the ledger as long as a lease, which is the longest pause that writers do not notice.

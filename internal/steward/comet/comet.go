@@ -128,6 +128,7 @@ type Engine struct {
 	untested   atomic.Bool  // it has neither joined stewards who vote nor agreed with a quorum on a block
 	foundShort atomic.Bool  // meanwhile an epoch has shown that the ledger goes on beyond shortAt, so it signs nothing
 	shortAt    atomic.Int64 // its last block then
+	unrecorded atomic.Bool  // it has neither a record of a vote nor the mark of an unused key
 	standing   standing
 
 	contradicting []wire.Checkpoint // the last few that were fetched and refused; it belongs to Run
@@ -146,6 +147,7 @@ func New(c Config, m Machine) *Engine {
 	}
 	e.book.Store(&book{LogBytes: minLogBytes})
 	e.untested.Store(true)
+	e.unrecorded.Store(c.Found == nil) // until it has read its disk
 	return e
 }
 
@@ -171,9 +173,11 @@ func (e *Engine) Run(ctx context.Context) error {
 			return nil
 		case DiskFull(err): // which says nothing about the data
 			e.noteHalt()
+			e.standing.wait(wire.WaitForRoom, nil)
 			AwaitRoom(ctx, e.Dir, e.Log)
 		case errors.Is(err, errHalted) && tryRoom(e.Dir) != nil:
 			e.noteHalt()
+			e.standing.wait(wire.WaitForRoom, nil)
 			e.Log.Error("the disk takes no writes; this steward takes no part until it does", "dir", e.Dir, "err", err)
 			for sleep(ctx, roomPause) && tryRoom(e.Dir) != nil {
 			}

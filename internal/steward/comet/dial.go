@@ -39,7 +39,7 @@ func (n *running) keepConnected(ctx context.Context) {
 				lines[s.ID] = &line{up: time.Now()}
 			}
 			l, id := lines[s.ID], e.nodeID(s.ID)
-			if id == "" || n.Switch().Peers().Has(id) {
+			if n.Switch().Peers().Has(id) {
 				l.up = time.Now()
 				continue
 			}
@@ -64,6 +64,10 @@ func (n *running) keepConnected(ctx context.Context) {
 
 // dial tries each address of a steward in turn, until one leads to it.
 func (n *running) dial(ctx context.Context, s proof.Steward) error {
+	id := n.engine.nodeID(s.ID)
+	if id == "" {
+		return errors.New("it has not answered since this steward started")
+	}
 	// Two that dial each other at once may each keep the connection that the other drops.
 	if s.ID.Compare(n.engine.Identity.Key()) < 0 && !sleep(ctx, n.engine.proposeTimeout()/4) {
 		return nil
@@ -73,7 +77,6 @@ func (n *running) dial(ctx context.Context, s proof.Steward) error {
 		return err
 	}
 	n.engine.connFilter.expect(s.ID, addrs...)
-	id := n.engine.nodeID(s.ID)
 	for _, addr := range addrs {
 		if ctx.Err() != nil || n.Switch().Peers().Has(id) {
 			return nil

@@ -48,10 +48,14 @@ type running struct {
 func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail func(error)) (_ *running, err error) {
 	defer blameDisk(&err)
 	settings, signer := e.settings(), &signer{FilePV: d.signer, engine: e}
-	n, err := node.NewNodeWithContext(ctx, settings, signer, &p2p.NodeKey{PrivKey: privateKey(e.linkSecret())},
+	var n *node.Node
+	log := logger{e.Log, fail, func() { e.screenProposal(signer.rounds) }, func() {
+		e.setPatience(settings.Consensus, e.mayHear(n, signer.rounds.Validators.GetProposer()))
+	}}
+	n, err = node.NewNodeWithContext(ctx, settings, signer, &p2p.NodeKey{PrivKey: privateKey(e.linkSecret())},
 		proxy.NewConnSyncLocalClientCreator(app),
 		func() (*types.GenesisDoc, error) { return genesisDoc(e.Verifier.Genesis()), nil },
-		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), logger{e.Log, fail, func() { e.screenProposal(signer.rounds) }},
+		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), log,
 		node.CustomReactors(map[string]p2p.Reactor{"EVIDENCE": newEvidenceSink()}), d.guard, e.fetchWarily)
 	if err != nil {
 		return nil, fmt.Errorf("open consensus: %w", err)
@@ -115,11 +119,8 @@ func (c *Config) settings() *config.Config {
 
 	propose := c.proposeTimeout()
 	s.Consensus.CreateEmptyBlocks = false
-	// The first round is brisk, to get past a dead proposer. If it fails for slow
-	// disks instead, later rounds must grow patient fast: every block starts over.
-	s.Consensus.TimeoutPropose, s.Consensus.TimeoutProposeDelta = propose, 8*propose
-	s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrevoteDelta = propose/4, 2*propose
-	s.Consensus.TimeoutPrecommit, s.Consensus.TimeoutPrecommitDelta = propose/4, 2*propose
+	s.Consensus.TimeoutPropose, s.Consensus.TimeoutPrevote, s.Consensus.TimeoutPrecommit = propose, propose/4, propose/4
+	c.setPatience(s.Consensus, true)
 	s.Consensus.TimeoutCommit, s.Consensus.SkipTimeoutCommit = propose/25, true
 	// Gossip polls, so this trades idle CPU for the time that a block takes.
 	s.Consensus.PeerGossipSleepDuration = c.pace(50, 20*time.Millisecond, 100*time.Millisecond)
@@ -127,6 +128,27 @@ func (c *Config) settings() *config.Config {
 	s.Consensus.BlockTimeTolerance = 0
 	return s
 }
+
+// setPatience sets how much longer each round waits than the last. CometBFT reads that anew in each round.
+//
+// The first round is brisk, to get past a dead proposer. If it fails for slow disks instead, later rounds must
+// grow patient fast: every block starts over. But patience is lost on a round whose proposer is not connected.
+func (c *Config) setPatience(s *config.ConsensusConfig, patient bool) {
+	var step time.Duration
+	if patient {
+		step = 2 * c.proposeTimeout()
+	}
+	s.TimeoutProposeDelta, s.TimeoutPrevoteDelta, s.TimeoutPrecommitDelta = 4*step, step, step
+}
+
+// mayHear reports whether a proposer is this steward, or is connected to it.
+func (e *Engine) mayHear(n *node.Node, proposer *types.Validator) bool {
+	id := proof.Key(proposer.PubKey.Bytes())
+	return id == e.Identity.Key() || n.Switch().Peers().Has(e.nodeID(id))
+}
+
+// roundBegins is what CometBFT logs, under its lock, once it knows a round's proposer and before it sets the round's first timer.
+const roundBegins = "entering propose step"
 
 // genesisDoc derives CometBFT's genesis from ours.
 func genesisDoc(g *proof.Genesis) *types.GenesisDoc {
@@ -162,16 +184,24 @@ func (n *running) hangUp(steward proof.Key) {
 }
 
 // A logger passes on CometBFT's complaints. Most are routine, such as a lost
-// connection; but a halt of consensus is reported in no other way, and nor is the arrival of a proposal.
+// connection; but a halt of consensus is reported in no other way, and nor is the arrival of a proposal or the start of a round.
 type logger struct {
 	log      *slog.Logger
 	fail     func(error)
 	proposed func()
+	begun    func()
 }
 
-func (logger) Debug(string, ...any)           {}
-func (l logger) Warn(msg string, kv ...any)   { l.log.Debug(msg, kv...) }
-func (l logger) With(kv ...any) cmtlog.Logger { return logger{l.log.With(kv...), l.fail, l.proposed} }
+func (l logger) Warn(msg string, kv ...any) { l.log.Debug(msg, kv...) }
+func (l logger) With(kv ...any) cmtlog.Logger {
+	return logger{l.log.With(kv...), l.fail, l.proposed, l.begun}
+}
+
+func (l logger) Debug(msg string, _ ...any) {
+	if msg == roundBegins {
+		l.begun()
+	}
+}
 
 func (l logger) Info(msg string, _ ...any) {
 	if msg == proposalArrived {

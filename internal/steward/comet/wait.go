@@ -99,6 +99,7 @@ func (e *Engine) hasForgotten(last *privval.FilePVLastSignState, reports []repor
 // awaitColleagues polls until the rule lets a steward with blocks up to a height join consensus.
 func (e *Engine) awaitColleagues(l rpc.Link, last *privval.FilePVLastSignState, height int64) (hearing, error) {
 	defer e.standing.wait(wire.NoWait, nil)
+	e.unrecorded.Store(e.hasForgotten(last, nil))
 	var h hearing
 	for tries, warnAt := 1, l.Now().Add(8*e.proposeTimeout()); ; tries++ {
 		h.reports, h.quorum = e.pollWithin(l, true, tries > 1)
@@ -223,7 +224,11 @@ func (e *Engine) Waiting() *wire.Waiting {
 	if len(e.standing.rivals) > 0 {
 		return &wire.Waiting{Wait: wire.WaitContradicted, Missing: e.standing.rivals}
 	}
-	return new(e.standing.now)
+	waiting := new(e.standing.now)
+	if waiting.Wait != wire.WaitForRoom && e.untested.Load() && e.unrecorded.Load() && e.Verifier.Council().Seat(e.Identity.Key()) < 0 {
+		waiting.Wait = wire.WaitToBeLetInForgetful
+	}
+	return waiting
 }
 
 // WentWithout returns the stewards in Config.Without for whom this one would otherwise have waited.
