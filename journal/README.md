@@ -167,3 +167,4 @@ These were fixed after `df229703`:
 - [stewards-351](bugs/stewards-351.md): A founding with IPv6 addresses never began
 - [stewards-352](bugs/stewards-352.md): A missing steward was not named, and a read-only disk was blamed on the firewall
 - [stewards-353](bugs/stewards-353.md): With two of seven stewards down, a third of the ledger's commands timed out
+- [stewards-354](bugs/stewards-354.md): `--withdraw` called a carried motion withdrawn

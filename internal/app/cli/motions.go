@@ -62,6 +62,8 @@ func fromStewards(err error) error {
 	switch {
 	case errors.Is(err, council.ErrUnconfirmed):
 		return fmt.Errorf("%w: %w", client.ErrUnknown, err)
+	case errors.Is(err, council.ErrNoVote):
+		return badInput("%w", err)
 	case errors.Is(err, rpc.ErrUnreachable):
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}

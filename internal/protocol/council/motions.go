@@ -1,9 +1,9 @@
 package council
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -80,7 +80,7 @@ func VoteBy(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.V
 	if err != nil {
 		return nil, err
 	}
-	tx := record.SignSerial(v.Genesis().Network, voter, nextSerial(before.Serial, link.Now()), vote)
+	tx := record.SignSerial(v.Genesis().Network, voter, nextSerial(before.Serial, link.Now(), vote), vote)
 	stands := func(m *wire.Motions) bool {
 		return !vote.Withdraw && slices.Contains(votersFor(m, &vote.Motion), voter.Key())
 	}
@@ -96,28 +96,38 @@ func VoteBy(link rpc.Link, v *proof.Verifier, voter proof.Secret, vote *record.V
 	if after.Serial != tx.Serial && !stands(after) {
 		return nil, errOvertaken
 	}
-	voters := votersFor(after, &vote.Motion)
+	earlier, voters := votersFor(before, &vote.Motion), votersFor(after, &vote.Motion)
 	switch {
 	case len(voters) == 0 && !vote.Withdraw:
-		err := seeEffect(link, v, &vote.Motion, changes)
+		err := seeEffect(link, v, &vote.Motion, changes, true)
 		for err != nil && link.Err() == nil && link.Now().Before(deadline) {
-			err = seeEffect(link, v, &vote.Motion, changes)
+			err = seeEffect(link, v, &vote.Motion, changes, true)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: the motion is not open, and has not been seen to take effect; if the council has changed meanwhile, the votes are void and must be cast again", ErrUnconfirmed)
 		}
 	case slices.Contains(voters, voter.Key()) == vote.Withdraw:
 		return nil, errOvertaken
+	case vote.Withdraw && !slices.Contains(earlier, voter.Key()):
+		return nil, ErrNoVote
+	case len(voters) == 0: // the last votes may have come just before the withdrawal
+		if err := seeEffect(link, v, &vote.Motion, changes, false); err != nil && (err != errNoTrace || len(earlier) > 1) {
+			return nil, fmt.Errorf("%w: the motion may have been carried before the vote was taken back", ErrUnconfirmed)
+		}
 	}
 	return voters, nil
 }
 
+// ErrNoVote reports a withdrawal that took nothing back. It still keeps any vote that is on its way from counting.
+var ErrNoVote = errors.New("nothing was withdrawn, since this steward has no open vote for that; a motion that has been carried stands")
+
 var errOvertaken = fmt.Errorf("%w: another vote of this steward has overtaken it", ErrUnconfirmed)
 
-// nextSerial goes by the time, so that the later of two votes is the higher, and by chance, so that they differ whatever the clock shows.
+// nextSerial goes by the time, so that the later of two votes is the higher, and by the vote, so that they differ even on a coarse clock.
 // The ledger's serial then shows which was applied. A clock that is far ahead blocks no later vote, since each exceeds the last.
-func nextSerial(last uint64, now time.Time) uint64 {
-	return max(last, uint64(max(now.UnixNano(), 0))) + 1 + rand.Uint64N(uint64(time.Millisecond))
+func nextSerial(last uint64, now time.Time, vote *record.Vote) uint64 {
+	digest := proof.Digest("serial", vote)
+	return max(last, uint64(max(now.UnixNano(), 0))) + 1 + binary.BigEndian.Uint64(digest[:])%uint64(time.Millisecond)
 }
 
 func votersFor(motions *wire.Motions, motion *record.Motion) []proof.Key {

@@ -198,3 +198,26 @@ func TestAMotionIsCarriedOnlyIfItsEffectIsSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoteForACarriedMotionIsNotCalledWithdrawn(t *testing.T) {
+	net := prooftest.New(3, 4)
+	voter, motion := net.Stewards[0], record.Motion{Action: record.AddInviter, Subject: proof.Hash{7}}
+	for want, shown := range map[error]*wire.Motions{
+		council.ErrNoVote:      {}, // it was carried before the command began
+		council.ErrUnconfirmed: {Open: []record.OpenMotion{{Motion: motion, Voters: []proof.Key{voter.Key()}}}},
+	} {
+		link := rpctest.NewLink(net.Now.Std(), time.Hour, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch m := request.(type) {
+			case *wire.Submit:
+				shown = &wire.Motions{Serial: m.Tx.Serial}
+				return new(wire.Done), time.Millisecond
+			case *wire.ListInvitations:
+				return &wire.Invitations{Inviters: []proof.Key{proof.Key(motion.Subject)}}, time.Millisecond
+			}
+			return shown, time.Millisecond
+		})
+		if _, err := council.Vote(link, net.Verifier(), voter, &record.Vote{Motion: motion, Withdraw: true}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
