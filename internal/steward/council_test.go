@@ -501,10 +501,13 @@ func TestNominateDoesNotCountOnANewcomerThatWouldWaitForADeadSteward(t *testing.
 	n.must(home.MarkUsed(newcomer.config.Dir)) // as if its key had been copied in
 	n.start(founders...)
 	n.launch(newcomer)
-	next, link := append(slices.Clone(n.genesis.Stewards), newcomer.Steward), rpc.NewLink(context.Background(), n.client)
-	n.eventually("allow it while all run", func() error { return steward.CheckNomination(link, n.verifier, next) })
+	insist[*wire.Waiting](n, n.client, newcomer, new(wire.AskWaiting))
+	check := func() error {
+		return steward.CheckNomination(rpc.NewLink(t.Context(), n.client), n.verifier, append(slices.Clone(n.genesis.Stewards), newcomer.Steward))
+	}
+	n.eventually("allow it while all run", check)
 	founders[3].stop()
-	if steward.CheckNomination(link, n.verifier, next) == nil {
+	if check() == nil {
 		t.Error("a change that would stop the ledger is allowed")
 	}
 }
