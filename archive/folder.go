@@ -134,13 +134,12 @@ func (f *Folder) Lacks(what string) error {
 
 // withGap adds the gap and the marks of f's revision to an error that is drawn from it.
 func (f *Folder) withGap(err error) error {
-	if f.Block != nil {
-		err = f.Block.Qualify(err)
+	if f.Block == nil {
+		return err
 	}
-	if !f.pinned && f.Block.Gap {
-		return fmt.Errorf("%w; %w", err, client.ErrGap)
-	}
-	return err
+	marks := f.Block.Caveat(client.GetOptions{})
+	marks.Gap = marks.Gap && !f.pinned
+	return marks.Qualify(err)
 }
 
 // Open returns the folder that was added under name. The options say which

@@ -58,8 +58,13 @@ func (b *Block) Caveat(o GetOptions) Caveat {
 	return Caveat{Unconfirmed: (mayBeOld || b.Unsure) && !o.AnyHolder, Gap: b.Gap, Forked: b.Forked, Unanchored: b.Unanchored()}
 }
 
-// Qualify adds to an error that is drawn from b, such as that a folder lacks some path, that b is forked or unanchored, if it is.
-func (b *Block) Qualify(err error) error { return quorum.WithMarks(err, b.Forked, b.Unanchored()) }
+// Qualify adds to err, if it is set, the marks of what it was drawn from, so that [CaveatOf] finds them.
+func (c Caveat) Qualify(err error) error {
+	if err != nil && c.Gap && !errors.Is(err, ErrGap) {
+		err = fmt.Errorf("%w; %w", err, ErrGap)
+	}
+	return quorum.WithMarks(err, c.Forked, c.Unanchored)
+}
 
 // CaveatOf returns the marks on a call that has failed. An "absent" that has any may be hiding a saved write.
 func CaveatOf(err error) Caveat {

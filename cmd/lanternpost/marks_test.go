@@ -76,13 +76,13 @@ func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
 	owner := n.NewClient()
 	n.Must(os.WriteFile(filepath.Join(tree, "page"), []byte("text"), 0o644), home.SetGenesis(dir, n.Genesis))
 	n.Put("letter", []byte("saved"))
-	for _, name := range []string{"album", "other"} {
+	for _, name := range []string{"albums/2020", "other"} {
 		n.Eventually("a folder is added", func() bool {
 			f, err := archive.New(owner, 0).Add(ctx, tree, name, archive.AddOptions{})
 			return err == nil && f.Unlisted == nil
 		})
 	}
-	late := []wire.Copy{strand(t, n, "letter", nil), strand(t, n, "album", nil), strand(t, n, "note", []byte("late"))}
+	late := []wire.Copy{strand(t, n, "letter", nil), strand(t, n, "albums/2020", nil), strand(t, n, "note", []byte("late"))}
 	lateList := strand(t, n, ".lanternpost/folders", []byte("other"))
 
 	// Every peer is in every cohort, so one restart ends all their terms.
@@ -130,7 +130,7 @@ func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
 		})
 	}
 	prints(3, `"unanchored":true`, "get", "letter", "-o", os.DevNull)
-	prints(3, `"unanchored":true`, "restore", "album", t.TempDir())
+	prints(3, `"unanchored":true`, "restore", "albums/2020", t.TempDir())
 	prints(9, `"fresh":true,"anchored":false`, "ls")
 	prints(4, "", "ls", "--blocks", "--prefix", "letter")
 
@@ -138,21 +138,26 @@ func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
 		Client: func(proof.Key) (*client.Client, error) { return owner, nil },
 		Pages:  http.NotFoundHandler(), Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
 	})
-	replies := func(status int, method, path string) {
+	replies := func(status int, method, path string) (body string) {
 		n.Eventually(method+" "+path+" is marked", func() bool {
 			w, r := httptest.NewRecorder(), httptest.NewRequest(method, strings.Replace(path, "ID", n.Owner.Key().String(), 1), nil)
 			r.Header.Set("Depth", "1")
 			handler.ServeHTTP(w, r)
+			body = w.Body.String()
 			return w.Code == status && w.Header().Get("Lanternpost-Anchored") == "false" && w.Header().Get("Lanternpost-Undated") == "false"
 		})
+		return body
 	}
 	replies(http.StatusOK, "GET", "/v1/blocks/ID/note")
 	replies(http.StatusOK, "GET", "/v1/blocks/ID/letter?log")
 	replies(http.StatusNotFound, "GET", "/v1/blocks/ID/letter")
-	replies(http.StatusNotFound, "GET", "/files/ID/album/page")
+	replies(http.StatusNotFound, "GET", "/files/ID/albums/2020/page")
 	replies(http.StatusOK, "GET", "/v1/folders/ID")
 	replies(http.StatusServiceUnavailable, "PROPFIND", "/files/ID/")
-	replies(http.StatusServiceUnavailable, "PROPFIND", "/files/ID/album/")
+	replies(http.StatusServiceUnavailable, "PROPFIND", "/files/ID/albums/2020/")
+	if page := replies(http.StatusOK, "GET", "/files/ID/"); !strings.Contains(page, "unanchored") {
+		t.Errorf("the list of folders has no notice: %s", page)
+	}
 
 	publish(lateList)
 	n.Eventually("an unanchored list of folders is marked", func() bool {

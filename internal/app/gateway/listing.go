@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"lanternpost.org/lanternpost/archive"
+	"lanternpost.org/lanternpost/client"
 )
 
 // A listing has plain relative links and nothing else to follow, which is what
@@ -116,6 +117,7 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 	if !list.Fresh() {
 		page.add(row{Name: "The network cannot confirm this list: there may be more folders, or newer revisions."})
 	}
+	page.addMarks(list.Caveat())
 	return page.finish(nil)
 }
 
@@ -160,5 +162,16 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, di
 	if !folder.Block.Fresh && query == "" {
 		page.add(row{Name: "The network cannot confirm this list: there may be a newer revision."})
 	}
+	page.addMarks(folder.Block.Caveat(client.GetOptions{}))
 	return page.finish(nil)
+}
+
+// addMarks puts into words what a reader of the page would not see in its headers.
+func (l *listing) addMarks(c client.Caveat) {
+	if c.Unanchored {
+		l.add(row{Name: "This list rests on an unanchored revision: nothing shows when that was made."})
+	}
+	if c.Forked {
+		l.add(row{Name: "This list rests on a forked revision: the network has also signed another with its number."})
+	}
 }

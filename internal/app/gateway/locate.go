@@ -135,8 +135,9 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 	needed, _ := g.nameSegments.Get(first)
 	var reads []*headRead
 	var nearest place // the last folder that lacks its path
-	var lacks, gap error
-	var suspects []split // one of which the floor is for, if a folder has been found
+	var lacks error
+	var marks client.Caveat // of all the names that were not found, since any may have been the folder's
+	var suspects []split    // one of which the floor is for, if a folder has been found
 	for i, short := 0, len(splits); i < len(splits); i++ {
 		s := splits[i]
 		if s.alias && nearest.folder != nil && nearest.key.path == s.path { // one segment stands for one folder
@@ -160,13 +161,11 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 		case lacks == nil:
 			lacks = err
 		}
-		if errors.Is(err, client.ErrGap) { // any of those names may have been the folder's
-			gap = client.ErrGap
-		}
+		marks = marks.And(client.CaveatOf(err))
 		if i+1 == short && len(segments) > maxNameSegments {
 			long, err := longSplits(ctx, a, segments, splits)
 			if err != nil {
-				return place{}, errors.Join(err, gap)
+				return place{}, marks.Qualify(err)
 			}
 			splits = append(splits, long...)
 		}
@@ -177,10 +176,7 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 	if !t.floor.IsZero() {
 		nearest, lacks = g.meetFloor(ctx, a, suspects, t)
 	}
-	if lacks != nil && !errors.Is(lacks, client.ErrGap) {
-		lacks = errors.Join(lacks, gap)
-	}
-	return nearest, lacks
+	return nearest, marks.Qualify(lacks)
 }
 
 // meetFloor returns the answer of the first split whose block reaches a request's floor, or else a refusal.
