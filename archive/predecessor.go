@@ -72,6 +72,9 @@ func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecess
 }
 
 func errKindUnknown(name string, why error) error {
+	if !errors.Is(why, client.ErrRefused) {
+		why = fmt.Errorf("%w: %w", client.ErrRefused, why)
+	}
 	return fmt.Errorf("nothing was written, since it is not known whether %q holds a folder: %w", name, why)
 }
 

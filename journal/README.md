@@ -168,3 +168,4 @@ These were fixed after `df229703`:
 - [stewards-352](bugs/stewards-352.md): A missing steward was not named, and a read-only disk was blamed on the firewall
 - [stewards-353](bugs/stewards-353.md): With two of seven stewards down, a third of the ledger's commands timed out
 - [stewards-354](bugs/stewards-354.md): `--withdraw` called a carried motion withdrawn
+- [archive-372](bugs/archive-372.md): A `put` that was interrupted during a gap exited with 1
