@@ -169,3 +169,4 @@ These were fixed after `df229703`:
 - [stewards-353](bugs/stewards-353.md): With two of seven stewards down, a third of the ledger's commands timed out
 - [stewards-354](bugs/stewards-354.md): `--withdraw` called a carried motion withdrawn
 - [archive-372](bugs/archive-372.md): A `put` that was interrupted during a gap exited with 1
+- [repair-393](bugs/repair-393.md): A clash was never reported if the lost revision returned while the stewards were down

@@ -67,12 +67,13 @@ func (r *Repairer) wasWrittenWithout(p *proof.Proof, lost proof.Revision) bool {
 }
 
 // hasTakenOver reports whether the peer has finished a complete handover to a block's present term,
-// which is no older than the given one, and has lost nothing since.
+// which is no older than the given one, and has lost or released nothing since. That takes no lease.
 func (r *Repairer) hasTakenOver(block proof.BlockID, since proof.Term) bool {
 	standing, _ := r.cfg.Seats.Standing(block)
-	return standing.Open && standing.Term >= since && slices.ContainsFunc(r.cfg.Seats.Routes(), func(route *wire.Route) bool {
+	return standing.Term >= since && slices.ContainsFunc(r.cfg.Seats.Routes(), func(route *wire.Route) bool {
 		ch := &route.Charter
-		return ch.Prefix.Contains(block) && ch.Term == standing.Term && !ch.Incomplete() && r.cfg.Store.ReadySince(ch.Prefix, ch.Term)
+		return ch.Prefix.Contains(block) && ch.Term == standing.Term && !ch.Incomplete() && r.cfg.Store.ReadySince(ch.Prefix, ch.Term) &&
+			ch.Members[ch.Seat(r.cfg.Self)].Store == r.cfg.Store.ID() && !r.releasedSince(block, ch.Term)
 	})
 }
 

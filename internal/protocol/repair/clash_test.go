@@ -175,6 +175,7 @@ func TestAClashIsReportedAfterAllWhoVotedForTheLaterWriteHaveLeft(t *testing.T) 
 		original := w.cohort.Commit("deed", 1, []byte("original"))
 		seatWith := func(gap proof.Gap) *peer {
 			p, ch := w.rotate()[0], &w.cohort.Charter
+			ch.Members[0].Store = p.store.ID()
 			ch.Gap, w.Epochs = proof.Gap{From: gap.From, To: cmp.Or(gap.To, ch.Term)}, w.Epochs[:len(w.Epochs)-1]
 			ch.Anchor = w.Epoch(ch.Hash())[0]
 			w.route.Charter = *ch
@@ -204,6 +205,7 @@ func TestAMemberThatCatchesUpWithinOneTermReportsNoClash(t *testing.T) {
 	w, _ := newWorld(t)
 	original := w.cohort.Commit("deed", 1, []byte("original"))
 	p, ch := w.rotate()[6], &w.cohort.Charter
+	ch.Members[6].Store = p.store.ID()
 	ch.Gap, w.Epochs = proof.Gap{To: ch.Term}, w.Epochs[:len(w.Epochs)-1]
 	ch.Anchor = w.Epoch(ch.Hash())[0]
 	w.route.Charter = *ch
@@ -212,5 +214,31 @@ func TestAMemberThatCatchesUpWithinOneTermReportsNoClash(t *testing.T) {
 	must(p.Accept(original, nil))
 	if got := found(findings.Clash, p); len(got) > 0 {
 		t.Error(got[0].Detail)
+	}
+}
+
+func TestAClashIsReportedByAMemberThatHasNoLease(t *testing.T) {
+	for _, forgetful := range []bool{false, true} {
+		w, _ := newWorld(t)
+		original, peers := w.commit("deed", 1, 10), w.rotate()
+		p, gap := peers[6], proof.Gap{To: w.route.Charter.Term}
+		writeOff := func() {
+			ch := &w.cohort.Charter
+			ch.Gap, ch.Members[6].Store, w.Epochs = gap, p.store.ID(), w.Epochs[:len(w.Epochs)-1]
+			ch.Anchor = w.Epoch(ch.Hash())[0]
+			w.route.Charter = *ch
+		}
+		writeOff()
+		w.commit("deed", 1, 20, p)
+		w.rotate(peers...)
+		writeOff()
+		must(0, p.store.NoteReady(proof.Prefix{}, w.route.Charter.Term))
+		if p.closed = true; forgetful {
+			must(0, p.store.Disown())
+		}
+		must(p.Accept(original.proof, original.bytes))
+		if got := found(findings.Clash, p); (len(got) == 0) != forgetful {
+			t.Errorf("its store has lost records: %v; it reports %+v", forgetful, got)
+		}
 	}
 }
