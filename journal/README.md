@@ -17,7 +17,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | load | [at a server](load.md), [at a caller](calling-load.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md), [earlier figures](earlier-figures.md) |
 | operators | [one verdict, and true causes](verdict.md), [showing that a copy exists](holding.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
-| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [reviews](review.md), [the work that was set aside](set-aside.md) |
+| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [reviews](review.md), [the tests that went](gone-tests.md), [the order of CI](ci-order.md), [the work that was set aside](set-aside.md) |
 
 ## Things that we built and deleted
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -62,6 +63,9 @@ func playFile(t *testing.T, name string) {
 	playScenario(t, "../../../docs/scenarios/"+name+".toml", runtime.GOMAXPROCS(0))
 }
 
+// overload matches the failures that too much load can cause, unlike a crash or a fault that did not fire.
+var overload = regexp.MustCompile("reads were served|repair had not finished|took live peers for silent")
+
 // playScenario runs a file or a built-in scenario, sized for so many cores, and fails the test if the run fails.
 // A failure that has one of the known phrases is only logged.
 func playScenario(t *testing.T, name string, cores int, known ...string) *figures.Result {
@@ -80,8 +84,12 @@ func playScenario(t *testing.T, name string, cores int, known ...string) *figure
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Violations > 0 { // which no mark of a known bug may hide
+	// No mark of a known bug may hide these, so they end the test before it has said anything that a mark expects.
+	if r.Violations > 0 {
 		t.Fatalf("%d violations: %+v", r.Violations, r.Check)
+	}
+	if graver := slices.DeleteFunc(slices.Clone(r.Failures), overload.MatchString); len(graver) > 0 {
+		t.Fatalf("%q; %s", graver, r.Void)
 	}
 	if r.Void != "" {
 		t.Logf("THE RUN IS VOID, so a failure says nothing of the product: %s", r.Void)

@@ -1,0 +1,34 @@
+# The order of CI's jobs
+
+**What ships.** `.ci/run` has one list of jobs, each with a number of cores that it gets to itself. Whenever cores are free, the first jobs that fit start.
+A package that starts networks has a job of its own, and runs at most one test for each core. The five jobs that judge the pace of real packets run first, with nothing beside them.
+Each job's heading says when it began, how long it took and how much processor time it used. No test is ever run again.
+
+## The problem
+
+CI refused two submissions in a row, for five tests. An independent study ran four of them on `df229703`, alone and starved.
+
+| test | failed alone | failed starved | at fault |
+|---|---|---|---|
+| the crowd of three times | 0 of 2 | 2 of 2 | its lane |
+| adjacent releases | 1 of 2 | 1 of 2 | [the test](bugs/outside-400.md) |
+| a copy that returns from a lost term | 0 of 2 | 3 of 8 | [the test](bugs/outside-401.md) |
+| planted bugs in contests | 0 of 1 | 0 of 1 | not shown |
+
+The old script shared out the cores, but did not bound the work on them. One lane of 16 ran five packages of up to 16 tests each, many with a dozen processes, and the load average reached 283.
+The crowd's delay line ran 2.8 s late there, where 20 ms make a run void.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Keep the three phases, and run networks four at a time | Not tried. Each phase waits for its slowest job, and the check from outside alone would take near an hour (calculated). |
+| Run the jobs that have no clock in the kernel's idle class, on the others' cores | Tried in [the work that was set aside](set-aside.md), where seven timed tests failed. A busy host holds up every core of a machine that asks for more than it gets. |
+| Keep the tests' files in memory | Not taken. Syncs would cost nothing, which changes the timing of every fault test. |
+| **One list, with cores for each job** | Chosen. |
+
+A void run on real packets now says so first. It is still judged by the same limits, and is neither skipped nor repeated.
+
+## Repeats
+
+The two tests that were replaced each passed 20 runs of 20, with four networks at a time on five cores of a busy machine. That is less than CI gives them.
