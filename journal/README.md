@@ -170,3 +170,5 @@ These were fixed after `df229703`:
 - [stewards-354](bugs/stewards-354.md): `--withdraw` called a carried motion withdrawn
 - [archive-372](bugs/archive-372.md): A `put` that was interrupted during a gap exited with 1
 - [repair-393](bugs/repair-393.md): A clash was never reported if the lost revision returned while the stewards were down
+- [stewards-355](bugs/stewards-355.md): A second history with few epochs still displaced the true one, and was not named
+- [stewards-356](bugs/stewards-356.md): A steward could not cancel its own invitation by its id

@@ -89,3 +89,16 @@ func TestInvitersAndInvitationsCanBeRevoked(t *testing.T) {
 	stranger().run("register", heir.run("invite", "collection", "--quota", "10GB"))
 	f.founder.put("atlas", "the founder's collection stays")
 }
+
+func TestAStewardCancelsItsOwnInvitationByItsID(t *testing.T) {
+	f := found(t, 4)
+	f.join("first")
+	f.register()
+	steward := f.machine(f.council[0].name)
+	f.carry("inviters", "add", steward.run("key"))
+	var made struct{ Invitation, ID string }
+	check(t, json.Unmarshal([]byte(steward.run("invite", "collection", "--quota", "1GB", "--uses", "5", "--json")), &made))
+	userOf(t, t.TempDir(), "--genesis", f.genesis).run("register", made.Invitation)
+	steward.run("invitations", "cancel", made.ID)
+	userOf(t, t.TempDir(), "--genesis", f.genesis).expect(2, "", "register", made.Invitation)
+}

@@ -169,3 +169,41 @@ func TestAPeersHomeAndDashboardFollowTheCouncil(t *testing.T) {
 		return nil
 	})
 }
+
+// The second history has more blocks than the true one, but has not come to the epoch at which the council changed.
+func TestIntactStewardsOutlastASecondHistoryWithMoreBlocksAndFewerEpochs(t *testing.T) {
+	slow.Test(t)
+	const blockBytes = 16 << 10
+	for name, checkpointBytes := range map[string]int{"with a checkpoint": 100 * blockBytes, "without": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t)
+			founders := slices.Clone(n.stewards)
+			n.start(founders...)
+			restore := n.backUpAll(founders)
+			owner := n.register(founders[0])
+			newcomers := n.growToSeven()
+			n.stopAll()
+			restore(founders...)
+			for _, d := range founders {
+				d.config.CheckpointBytes = checkpointBytes
+			}
+			n.start(founders...)
+			for i := range byte(60) { // each takes two blocks, and no epoch
+				n.commit(founders[0], n.inviter, &record.Cancel{Invitation: proof.Hash{i}})
+			}
+
+			n.launch(newcomers...)
+			for _, d := range newcomers {
+				n.awaitWait(d, wire.WaitContradicted)
+			}
+			for _, d := range founders {
+				d.stop()
+				d.config.Dir, d.config.CheckpointBytes = t.TempDir(), 0
+				n.must(home.SetIdentity(d.config.Dir, d.identity))
+			}
+			n.start(founders...)
+			insist[*wire.Collections](n, n.client, founders[0], &wire.FetchCollection{Owner: owner})
+		})
+	}
+}

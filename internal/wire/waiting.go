@@ -26,7 +26,7 @@ const (
 	WaitForgetful               // it has forgotten its votes, and has not heard a quorum of the others
 	WaitForLedger               // nobody who answers has the ledger, or has it as far as a signed epoch shows it to go
 	WaitForRoom                 // its disk is full, so it cannot open its ledger
-	WaitForked                  // its ledger has gone on without a change of council that a quorum has signed
+	WaitForked                  // its ledger has gone on without a block or a change of council that a quorum has signed
 	WaitContradicted            // the checkpoint that the others offer contradicts its ledger
 	WaitToBeLetInForgetful      // as WaitToBeLetIn, and nothing shows that it has never voted
 )

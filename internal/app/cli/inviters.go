@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -154,12 +156,16 @@ func (cmd *cancelInvitationCommand) Run(ctx context.Context, g *globals) error {
 	return g.withCouncil(ctx, func(link rpc.Link, v *proof.Verifier) error {
 		id, inviter, err := cmd.parse(v.Genesis())
 		own := inviter == secret.Key()
+		vote := func() error {
+			return cmd.vote(ctx, g, record.Motion{Action: record.CancelInvitation, Subject: id}, nil)
+		}
+		anothers, mayVote := !own && inviter != proof.Key{}, !own && v.Council().Seat(secret.Key()) >= 0
 		switch {
 		case err != nil:
 			return err
-		case cmd.Withdraw || !own && v.Council().Seat(secret.Key()) >= 0:
-			return cmd.vote(ctx, g, record.Motion{Action: record.CancelInvitation, Subject: id}, nil)
-		case !own && inviter != proof.Key{}:
+		case cmd.Withdraw || anothers && mayVote:
+			return vote()
+		case anothers:
 			return badInput("the invitation was made by %v; only that key or the stewards may cancel it", inviter)
 		}
 		makers := []proof.Key{inviter}
@@ -168,7 +174,13 @@ func (cmd *cancelInvitationCommand) Run(ctx context.Context, g *globals) error {
 				return fromStewards(err)
 			}
 		}
+		if mayVote && !slices.Contains(makers, secret.Key()) {
+			return vote()
+		}
 		status, err := council.Cancel(link, v, secret, id)
+		if mayVote && (errors.Is(err, wire.ErrForbidden) || err == nil && !isStopped(status, makers)) { // it is another's, or may be
+			return vote()
+		}
 		if err != nil {
 			return fmt.Errorf("cancel invitation %v: %w", id, fromStewards(err))
 		}

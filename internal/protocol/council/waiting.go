@@ -63,7 +63,7 @@ func Explain(s *wire.Waiting) string {
 	case s.Wait == wire.WaitForRoom:
 		return "has a disk that takes no writes, and counts as missing until it does. Make room on it, and it goes on by itself."
 	case s.Wait == wire.WaitForked:
-		return "holds a second history: its ledger went on without a change of council that the stewards had signed, as after a return from backups. It takes no part. " + giveUpLedger
+		return "holds a second history: its ledger went on without blocks that the stewards had agreed on, as after a return from backups. It takes no part. " + giveUpLedger
 	case s.Wait == wire.WaitContradicted:
 		return fmt.Sprintf("keeps its ledger, which that of %s contradicts, so there are two histories. Decide which one the network keeps. %s", missing, giveUpLedger)
 	case len(s.Unreached) > 0:

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -163,6 +165,9 @@ var (
 	errDamaged    = errors.New("the consensus data is damaged")
 )
 
+// otherParent is how CometBFT halts when a quorum has decided a block that does not follow this steward's last.
+const otherParent = "wrong Block.Header.LastBlockID"
+
 // Run takes part in consensus until ctx is done or the disk fails. While that is only full, or takes no writes, it waits.
 func (e *Engine) Run(ctx context.Context) error {
 	// Each remedy is tried once at a height. If it does not help, an operator is needed.
@@ -181,6 +186,12 @@ func (e *Engine) Run(ctx context.Context) error {
 			e.Log.Error("the disk takes no writes; this steward takes no part until it does", "dir", e.Dir, "err", err)
 			for sleep(ctx, roomPause) && tryRoom(e.Dir) != nil {
 			}
+		case errors.Is(err, errHalted) && strings.Contains(err.Error(), otherParent):
+			e.noteHalt()
+			e.standing.wait(wire.WaitForked, nil)
+			e.Log.Error("this steward "+council.Explain(e.Waiting()), "block", e.Height())
+			<-ctx.Done()
+			return nil
 		case errors.Is(err, errLeftBehind):
 		case errors.Is(err, errShort):
 			e.Log.Warn("this steward's ledger is older than an epoch that others hold; it asks the other stewards again where the ledger ends")
@@ -220,13 +231,17 @@ func (e *Engine) runOnce(parent context.Context) error {
 		e.admitted = false
 	}
 	link := rpc.NewLink(ctx, e.Caller)
-	cold, err := e.rejoin(link, d)
+	reports, cold, err := e.rejoin(link, d)
 	if err != nil {
 		return err
 	}
 	node, err := e.replay(ctx, d, app, fail)
 	if err != nil {
 		return err
+	}
+	// Only now does the machine hold all of this steward's history, which a checkpoint must not contradict.
+	if err := e.fetchCheckpoint(link, reports, e.Height()); err != nil {
+		return errors.Join(err, node.EventBus().Stop(), node.ProxyApp().Stop()) // the parts that run before the node is started
 	}
 	app.replayed.Store(true)
 	if cold {

@@ -151,18 +151,43 @@ func (e *Engine) pollWithin(l rpc.Link, starting, patient bool) (reports []repor
 // rejoin makes it safe to start voting. A steward cannot tell by itself whether
 // its disk is old, so it first has the others show it what it may have forgotten.
 // It reports a cold start, in which no honest steward need have been running.
-func (e *Engine) rejoin(l rpc.Link, d *disk) (cold bool, err error) {
+func (e *Engine) rejoin(l rpc.Link, d *disk) (reports []report, cold bool, err error) {
 	height := max(d.blocks().Height(), e.Height())
 	last := &d.signer.LastSignState
-	h, err := e.awaitColleagues(l, last, height)
+	h, err := e.awaitColleagues(l, d, height)
 	if err != nil {
-		return false, err
+		return nil, false, err
 	}
 	e.restrain(last, d.lostLock, h.forgetful, h.reports)
 	if cold = e.isCold(h.reports); !cold {
 		e.untested.Store(false)
 	}
-	return cold, e.fetchCheckpoint(l, h.reports, height)
+	return h.reports, cold, nil
+}
+
+// screenCommits notes the stewards whose commits cannot be of the history on this disk.
+// It takes those that are above the last block out of their reports, since this steward would sit out blocks that never come.
+func (e *Engine) screenCommits(d *disk, reports []report) {
+	own, err := d.states().Load()
+	if err != nil || own.IsEmpty() {
+		return
+	}
+	serving, chain := e.Verifier.Council(), chainID(e.Verifier.Genesis())
+	inOffice := len(e.Verifier.Successions()) > 0 && own.Validators.Size() == len(serving) &&
+		!slices.ContainsFunc(serving, func(s proof.Steward) bool { return !own.Validators.HasAddress(publicKey(s.ID).Address()) })
+	var parted []proof.Key
+	for _, r := range reports {
+		commit, err := parseCommit(r.Commit)
+		if err != nil || !decided(chain, e.Verifier, commit) {
+			continue
+		}
+		if block := d.blocks().LoadBlockMeta(commit.Height); block != nil && !block.BlockID.Equals(commit.BlockID) {
+			parted = append(parted, r.from.ID)
+		} else if inOffice && commit.Height > own.LastBlockHeight && own.Validators.VerifyCommitLight(chain, commit.BlockID, commit.Height, commit) != nil {
+			parted, r.Commit = append(parted, r.from.ID), nil // the council that signed it had ended by then
+		}
+	}
+	e.standing.partedFrom(parted, d.blocks().Height())
 }
 
 // noteCommits returns the highest block that the reports show to be decided, and raises e.shown to it.

@@ -97,12 +97,14 @@ func (e *Engine) hasForgotten(last *privval.FilePVLastSignState, reports []repor
 }
 
 // awaitColleagues polls until the rule lets a steward with blocks up to a height join consensus.
-func (e *Engine) awaitColleagues(l rpc.Link, last *privval.FilePVLastSignState, height int64) (hearing, error) {
+func (e *Engine) awaitColleagues(l rpc.Link, d *disk, height int64) (hearing, error) {
+	last := &d.signer.LastSignState
 	defer e.standing.wait(wire.NoWait, nil)
 	e.unrecorded.Store(e.hasForgotten(last, nil))
 	var h hearing
 	for tries, warnAt := 1, l.Now().Add(8*e.proposeTimeout()); ; tries++ {
 		h.reports, h.quorum = e.pollWithin(l, true, tries > 1)
+		e.screenCommits(d, h.reports)
 		shown := e.noteCommits(h.reports)
 		h.lacking = height == 0 && e.Found == nil && shown == 0 || e.foundShort.Load() && shown <= e.shortAt.Load()
 		h.forgetful = h.forgetful || e.hasForgotten(last, h.reports)
@@ -185,6 +187,9 @@ type standing struct {
 	now     wire.Waiting
 	without []proof.Key
 	rivals  []proof.Key // who offer a checkpoint of another history
+
+	parted   []proof.Key // who showed a commit of another history at the start
+	partedAt int64       // the last block then; once there is another, they hold nothing up
 }
 
 func (s *standing) wait(why wire.Wait, missing []proof.Key) {
@@ -208,6 +213,12 @@ func (s *standing) contradictedBy(stewards []proof.Contact) {
 	}
 }
 
+func (s *standing) partedFrom(stewards []proof.Key, height int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.parted, s.partedAt = stewards, height
+}
+
 func (s *standing) goWithout(id proof.Key) (isNew bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -225,6 +236,9 @@ func (e *Engine) Waiting() *wire.Waiting {
 		return &wire.Waiting{Wait: wire.WaitContradicted, Missing: e.standing.rivals}
 	}
 	waiting := new(e.standing.now)
+	if waiting.Wait == wire.NoWait && len(e.standing.parted) > 0 && e.Height() <= e.standing.partedAt {
+		waiting.Wait, waiting.Missing = wire.WaitContradicted, e.standing.parted
+	}
 	if waiting.Wait != wire.WaitForRoom && e.untested.Load() && e.unrecorded.Load() && e.Verifier.Council().Seat(e.Identity.Key()) < 0 {
 		waiting.Wait = wire.WaitToBeLetInForgetful
 	}
