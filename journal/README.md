@@ -172,3 +172,4 @@ These were fixed after `df229703`:
 - [repair-393](bugs/repair-393.md): A clash was never reported if the lost revision returned while the stewards were down
 - [stewards-355](bugs/stewards-355.md): A second history with few epochs still displaced the true one, and was not named
 - [stewards-356](bugs/stewards-356.md): A steward could not cancel its own invitation by its id
+- [stewards-357](bugs/stewards-357.md): A folder in the place of `marks` could pass for the file

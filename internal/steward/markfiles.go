@@ -109,5 +109,5 @@ func (f *markFiles) close() {
 
 func isAt(file fs.FileInfo, path string) bool {
 	now, err := os.Stat(path)
-	return err == nil && os.SameFile(file, now)
+	return err == nil && os.SameFile(file, now) && now.Mode().IsRegular() // a removed file's number may have been given to a folder
 }

@@ -144,3 +144,16 @@ func BenchmarkMarksOfAHundredThousandPeers(b *testing.B) {
 	b.ReportMetric(float64(refused), "refused")
 	b.ReportMetric(float64(goroutines), "goroutines")
 }
+
+// A file system may give a removed file's number to the next thing that is made.
+func TestASaveOfMarksNoticesAFolderInTheFilesPlace(t *testing.T) {
+	for range 10 {
+		files, marks := markFiles{dir: t.TempDir()}, stewardship.LoadMarks(nil)
+		defer files.close()
+		must(t, files.save(marks), os.Remove(marksPath(files.dir)), os.Mkdir(marksPath(files.dir), 0o700))
+		marks.Note(proof.Key{1}, wire.StoreMark{Mark: 1})
+		if files.save(marks) == nil {
+			t.Fatal("the save succeeded, though the file is gone")
+		}
+	}
+}
