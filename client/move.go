@@ -14,7 +14,7 @@ import (
 
 type (
 	// A Salvage is the Blocks of one collection, as far as a network's peers can prove them.
-	// It is all that was saved only if it lists no cohort in Unsure or in Gaps.
+	// It is all that was saved only if it lists no cohort in Unsure or in Gaps, and Writable is nil.
 	Salvage = survey.Salvage
 	// A Remnant is one revision in a Salvage.
 	Remnant = survey.Remnant
@@ -52,6 +52,10 @@ type MoveOptions struct {
 	// It is off because former members may have a later write or an order to prune. Set it once every old peer that can be started
 	// has had an hour to offer what it has. See journal/bugs/archive-210.md.
 	AcceptHandover bool // take the lists of such a cohort to be whole
+	// AcceptRestarts moves a block though members of its cohort have restarted without the stewards, and another is missing. The gain was
+	// not measured. It is off because those may be restored backups, and the missing one may have later writes. Set it if no old peer
+	// was restored. See journal/bugs/archive-321.md.
+	AcceptRestarts bool // take the lists of such members to be whole
 	// AcceptUnanchored moves blocks that would otherwise be left behind. The gain was not measured. It is off because a revision
 	// that may be forged then becomes anchored, and signed by the owner. Set it if the revisions that the move names are yours. See
 	// journal/bugs/archive-24.md.
@@ -291,7 +295,13 @@ func (m *move) writeHere(ctx context.Context, change proof.Change, data []byte, 
 	if hidesGap && !m.AcceptNewGap {
 		return nil, ErrNewGap
 	}
-	return m.to.write(ctx, m.name, change, data, m.condition)
+	condition := m.condition
+	condition.ifNoGap = !m.AcceptNewGap // one may have opened since the block was listed
+	saved, err := m.to.write(ctx, m.name, change, data, condition)
+	if condition.ifNoGap && errors.Is(err, ErrGap) && errors.Is(err, ErrRefused) {
+		return nil, ErrNewGap
+	}
+	return saved, err
 }
 
 func (m *move) oldNetwork() proof.Hash { return m.history[0].Proof().Proposal.Network }
@@ -299,7 +309,10 @@ func (m *move) oldNetwork() proof.Hash { return m.history[0].Proof().Proposal.Ne
 // unsureOf reports whether a history may lack something that was saved.
 func (o MoveOptions) unsureOf(history []*Remnant) bool {
 	doubt := history[0].Unsure
-	return doubt != nil && !(doubt.Handover && o.AcceptHandover)
+	if doubt == nil {
+		return false
+	}
+	return !doubt.Handover && !doubt.Restarts || doubt.Handover && !o.AcceptHandover || doubt.Restarts && !o.AcceptRestarts
 }
 
 func (m *move) unsure() bool { return m.unsureOf(m.history) }

@@ -35,6 +35,7 @@ type PutOptions struct {
 	Patience time.Duration
 
 	ifUnwritten bool // with IfAbsent, not if it is deleted
+	ifNoGap     bool // with either condition, not if lost terms may have held something newer
 
 	// Progress, if set, is told about how many more bytes of the data have reached
 	// the cohort while a slow write runs. It must not block.
@@ -140,7 +141,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if err != nil {
 		return nil, err
 	}
-	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.ifUnwritten, AcrossGap: o.AcrossGap}
+	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.ifUnwritten, AcrossGap: o.AcrossGap, IfNoGap: o.ifNoGap}
 	switch {
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)

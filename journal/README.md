@@ -173,3 +173,7 @@ These were fixed after `df229703`:
 - [stewards-355](bugs/stewards-355.md): A second history with few epochs still displaced the true one, and was not named
 - [stewards-356](bugs/stewards-356.md): A steward could not cancel its own invitation by its id
 - [stewards-357](bugs/stewards-357.md): A folder in the place of `marks` could pass for the file
+- [archive-320](bugs/archive-320.md): `move` exited with 0 while the old network still took writes
+- [archive-321](bugs/archive-321.md): `move` exited with 0 on the word of restored peers
+- [archive-322](bugs/archive-322.md): `move` missed a gap that opened between a block's log and its write
+- [outside-323](bugs/outside-323.md): A copy of `up`'s folder wrote to the original network

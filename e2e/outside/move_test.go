@@ -52,6 +52,12 @@ func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
 	move := []string{"move", "--from", old.Genesis, "--proofs", proofs}
 	owner.exits(badInput, move...)
 
+	// Nothing shows that the peers were only restarted. Had they been restored, the two that are gone might have had more.
+	if r := moved.exits(refused, move...); !strings.Contains(r.stderr, "--accept-restarts") {
+		t.Errorf("the move gives %v", r)
+	}
+	move = append(move, "--accept-restarts")
+
 	// What has been written in the new network is not buried under what is old.
 	save(moved, "deed", "amended")
 	moved.exits(refused, move...)
@@ -265,6 +271,7 @@ func TestAMoveKeepsTheGapOfTheListOfFolders(t *testing.T) {
 	})
 	old.whole("album")
 	old.whole(".lanternpost/folders")
+	old.kill(old.withRole("steward")...)
 
 	move = append(move, "--accept-gap", "--accept-handover")
 	untilMoved(t, moved, move)
@@ -313,6 +320,7 @@ func TestAMoveKeepsTheGapOfAPrunedSupplement(t *testing.T) {
 	var log []struct{ Revision string }
 	must(t, owner.exits(done, "log", supplement, "--json").decode(&log))
 	owner.exits(done, "prune", supplement, "--keep-from", log[0].Revision)
+	old.kill(old.withRole("steward")...)
 	untilMoved(t, moved, append(move, "--accept-handover"))
 	for _, s := range []script{owner, moved} {
 		if r := s.exits(done, "ls"); !strings.Contains(r.stderr, "gap") {
@@ -337,6 +345,7 @@ func TestAFolderThatIsAddedBeforeAMoveDoesNotHideTheOldOnes(t *testing.T) {
 	saveText(t, old, volume, "album", "--replace")
 	saveText(t, old, supplement, "letters", "--replace")
 	saveText(t, old, supplement, "maps", "--replace")
+	old.kill(old.withRole("steward")...)
 	moved.exits(done, "add", t.TempDir(), "new")
 	if r := lanternpost(moved.home, []byte("new"), "put", supplement, "-", "--replace"); r.code != done {
 		t.Fatal(r)
@@ -359,6 +368,7 @@ func TestAMoveEndsAGapInTheNewNetworkOnlyIfThatIsAccepted(t *testing.T) {
 	move = append(move, "--accept-handover")
 	saveText(t, old, "deed", "original")
 	script{t, old, old.Home}.exits(done, "add", t.TempDir(), "album")
+	old.kill(old.withRole("steward")...)
 	untilMoved(t, moved, move)
 	moved.exits(done, "delete", "deed")
 	moved.exits(done, "add", t.TempDir(), "lost")
@@ -415,6 +425,7 @@ func TestAMoveDoesNotBringBackWhatALostOrderHadPruned(t *testing.T) {
 	move = append(move, "--accept-handover")
 	saveText(t, old, "deed", "secret")
 	saveText(t, old, "deed", "clean")
+	old.kill(old.withRole("steward")...)
 	untilMoved(t, moved, move)
 	moved.exits(done, "prune", "deed", "--keep-from", moved.answers("revision", "get", "deed", "-o", filepath.Join(t.TempDir(), "deed"))["revision"].(string))
 	loseAllDisks(t, moved.net)
@@ -452,6 +463,7 @@ func TestAMoveWithAnotherKeyDoesNotSucceed(t *testing.T) {
 	old := startNetwork(t, 7)
 	moved, move := successorOf(t, old)
 	saveText(t, old, "deed", "the only deed")
+	old.kill(old.withRole("steward")...)
 	must(t, os.RemoveAll(moved.home))
 	moved.exits(done, "register", moved.net.asOwner("invite", "collection", "--quota", "10GB"), "--genesis", moved.net.Genesis)
 	var r result
@@ -463,5 +475,47 @@ func TestAMoveWithAnotherKeyDoesNotSucceed(t *testing.T) {
 	})
 	if r.code != absent || !strings.Contains(r.stderr, "identity.key") {
 		t.Errorf("the deed has not been moved, and the move gives %v", r)
+	}
+}
+
+// The second run reads the genesis under --proofs from a pipe, which holds it after its listing while the old stewards come and go.
+func TestAMoveDoesNotSucceedWhileTheOldNetworkSavesMore(t *testing.T) {
+	slow.Test(t)
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	kept := filepath.Join(move[len(move)-1], "genesis.json")
+	move = append(move, "--accept-handover", "--accept-unanchored")
+	saveText(t, old, "minutes", "draft")
+	if r := moved.exits(refused, move...); !strings.Contains(r.stderr, "its stewards are running") {
+		t.Errorf("from a running network, the move gives %v", r)
+	}
+	old.kill(old.withRole("steward")...)
+	untilMoved(t, moved, move)
+
+	genesis, err := os.ReadFile(kept)
+	must(t, errors.Join(err, os.Remove(kept), syscall.Mkfifo(kept, 0o600)))
+	ended := make(chan result, 1)
+	go func() { ended <- lanternpost(moved.home, nil, move...) }()
+	var pipe *os.File
+	eventually(t, "the move has listed the collection", func() (err error) {
+		pipe, err = os.OpenFile(kept, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return err
+	})
+	old.start(old.withRole("steward")...)
+	eventually(t, "the old network saves a write", func() error {
+		if r := lanternpost(old.Home, []byte("final"), "put", "minutes", "-"); r.code != done {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	old.kill(old.withRole("steward")...)
+	_, err = pipe.Write(genesis)
+	must(t, errors.Join(err, os.Remove(kept), pipe.Close()))
+	if r := <-ended; r.code != refused || !strings.Contains(r.stderr, "did not list when the move began") {
+		t.Errorf("a write was saved during the move, which gives %v", r)
+	}
+	untilMoved(t, moved, move)
+	if r := moved.exits(done, "get", "minutes"); r.stdout != "final" {
+		t.Errorf("the minutes read %q", r.stdout)
 	}
 }

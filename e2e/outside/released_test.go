@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -209,8 +210,20 @@ func TestAReleasedNetworkStartsWithItsCommandLinesAndIsRaisedByAVote(t *testing.
 	})
 }
 
+// awaitTurn waits until no other test process runs its copy of the released network by up, which runs only one copy at a time.
+func (n *network) awaitTurn() {
+	turn, err := os.Open("testdata/released/7df0df12.tar.xz")
+	must(n.t, err)
+	n.t.Cleanup(func() {
+		n.stop()
+		turn.Close()
+	})
+	must(n.t, syscall.Flock(int(turn.Fd()), syscall.LOCK_EX))
+}
+
 func TestUpResumesAReleasedNetworkAndRaisesIt(t *testing.T) {
 	n := unpackReleased(t)
+	n.awaitTurn()
 	s, collection := script{t, n, n.Home}, n.Collection
 	var before, after struct{ Network string }
 	must(t, json.Unmarshal(s.read(n.Genesis), &before))

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A move that would have to write over a gap in the new network refuses that block with `ErrNewGap`. With `--accept-gap` it names the block, and moves it without the floor. A part of the list of folders is merged instead, as in [archive-230](archive-230.md), which keeps its gap.
 
-**Cost.** A move into a cohort that has ever lost terms needs `--accept-gap`, even if nothing of the collection was there. That flag accepts the gaps of both networks, and `gaps_accepted` counts these blocks along with the old cohorts. A gap that opens between a block's log and its write is not noticed.
+**Cost.** A move into a cohort that has ever lost terms needs `--accept-gap`, even if nothing of the collection was there. That flag accepts the gaps of both networks, and `gaps_accepted` counts these blocks along with the old cohorts. A gap that opens between a block's log and its write was not noticed until [archive-322](archive-322.md).
 
 **Test.** `TestAMoveEndsAGapInTheNewNetworkOnlyIfThatIsAccepted` in `e2e/outside`.

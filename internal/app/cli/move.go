@@ -23,7 +23,7 @@ import (
 const movesAtOnce = 64
 
 type moveCommand struct {
-	From   string `required:"" type:"existingfile" placeholder:"FILE" help:"The genesis of the old network, whose peers must be running."`
+	From   string `required:"" type:"existingfile" placeholder:"FILE" help:"The genesis of the old network, whose peers must be running, and whose stewards must be stopped for good."`
 	Proofs string `path:"" required:"" placeholder:"DIR" help:"Where to keep the old network's proofs, which go on verifying against its genesis, and the bytes of what is held back."`
 
 	// PublishUnsure, AcceptGap and AcceptUnanchored set the fields of [client.MoveOptions], which says what each gains, why it is off and when to
@@ -36,6 +36,8 @@ type moveCommand struct {
 	// has had an hour to offer what it has. See journal/bugs/reads-7.md.
 	AcceptHandover   bool `help:"Move the blocks of cohorts that cannot show that their last handover ended, as after an upgrade. If one did not end, its former members may have later revisions, or orders to prune these."`
 	AcceptUnanchored bool `help:"Move blocks that have unanchored revisions. Those are then signed by you, and anchored in the new network."`
+	// AcceptRestarts sets that field of [client.MoveOptions], which says what it gains, why it is off and when to give it.
+	AcceptRestarts bool `help:"Take the word of old peers that have restarted without their stewards, though other members are missing. Give it only if none was restored from a backup, or the missing ones may have later revisions."`
 }
 
 func (cmd *moveCommand) Run(ctx context.Context, g *globals) error {
@@ -68,7 +70,7 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 		if err := home.SetGenesis(cmd.Proofs, old.Genesis()); err != nil {
 			return fmt.Errorf("--proofs: %w", err)
 		}
-		o := client.MoveOptions{PublishUnsure: cmd.PublishUnsure, AcceptGap: cmd.AcceptGap, AcceptHandover: cmd.AcceptHandover, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
+		o := client.MoveOptions{PublishUnsure: cmd.PublishUnsure, AcceptGap: cmd.AcceptGap, AcceptHandover: cmd.AcceptHandover, AcceptRestarts: cmd.AcceptRestarts, AcceptUnanchored: cmd.AcceptUnanchored, Timeout: g.timeout()}
 		moved, err := cmd.moveAll(ctx, c, old, salvage, o)
 		if err != nil {
 			return err
@@ -88,12 +90,46 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 			return fmt.Errorf("%w: the old network has nothing of the collection %v; before you delete the old peers, "+
 				"check that this home has the owner's identity.key, and that --from names the right network", client.ErrAbsent, c.Collection())
 		}
+		if err := cmd.confirm(ctx, old, c.Collection(), salvage); err != nil {
+			return err
+		}
+		_, handovers, restarts := countDoubts(salvage)
 		result := map[string]int64{
 			"blocks": int64(len(salvage.Blocks)), "revisions_written": moved.written,
-			"gaps_accepted": int64(len(salvage.Gaps)) + moved.newGaps, "unanchored_accepted": unanchored, "handovers_accepted": int64(len(salvage.Unsure)),
+			"gaps_accepted": int64(len(salvage.Gaps)) + moved.newGaps, "unanchored_accepted": unanchored, "handovers_accepted": handovers, "restarts_accepted": restarts,
 		}
 		return g.print(result, "all %d blocks are in the new network; %d revisions were written just now", len(salvage.Blocks), moved.written)
 	})
+}
+
+// confirm lists the old network again, since it may have had its stewards back for a while during the move.
+func (cmd *moveCommand) confirm(ctx context.Context, old *client.Network, collection proof.Key, moved *client.Salvage) error {
+	now, err := old.Salvage(ctx, collection)
+	if err != nil {
+		return fmt.Errorf("%w: do not delete the old peers yet: they could not be listed again: %v", client.ErrRefused, err)
+	}
+	if more := countNew(moved, now); more > 0 {
+		return fmt.Errorf("%w: do not delete the old peers yet: they have %d revisions that they did not list when the move began; "+
+			"see that the old stewards are stopped for good, and run this again", client.ErrRefused, more)
+	}
+	if err = cmd.judge(now, 0, 0); err != nil {
+		warnOfCohorts(now)
+	}
+	return err
+}
+
+// countNew returns how many revisions may have been saved by the word of a later salvage, and not by that of an earlier one.
+func countNew(earlier, later *client.Salvage) (more int) {
+	owed := make(map[proof.Ref]bool)
+	for _, r := range slices.Concat(earlier.Blocks...) {
+		owed[r.Ref()] = !r.Unsaved
+	}
+	for _, r := range slices.Concat(later.Blocks...) {
+		if !r.Unsaved && !owed[r.Ref()] {
+			more++
+		}
+	}
+	return more
 }
 
 // mergeList enters the old network's folders in a list that has been written in the new one, or has a gap there, since neither version may replace the other.
@@ -143,9 +179,7 @@ func nameOf(history []*client.Remnant) string { return history[0].Proof().Propos
 
 // warnOfSalvage names all that is in doubt, whether or not the owner has accepted it. It returns how many revisions are unanchored.
 func warnOfSalvage(salvage *client.Salvage) (unanchored int64) {
-	for _, doubt := range slices.Concat(salvage.Unsure, salvage.Gaps) {
-		warn("the old cohort %v may have saved more than was found: %v", doubt.Cohort, doubt.Reason)
-	}
+	warnOfCohorts(salvage)
 	for _, history := range salvage.Blocks {
 		for _, r := range history {
 			if r.Unsaved {
@@ -160,19 +194,43 @@ func warnOfSalvage(salvage *client.Salvage) (unanchored int64) {
 	return unanchored
 }
 
+func warnOfCohorts(salvage *client.Salvage) {
+	for _, doubt := range slices.Concat(salvage.Unsure, salvage.Gaps) {
+		warn("the old cohort %v may have saved more than was found: %v", doubt.Cohort, doubt.Reason)
+	}
+}
+
+// countDoubts sorts the unsure cohorts: those with too few lists, and those in doubt for their handovers or their restarts, or both.
+func countDoubts(salvage *client.Salvage) (short, handovers, restarts int64) {
+	for _, doubt := range salvage.Unsure {
+		if doubt.Handover {
+			handovers++
+		}
+		if doubt.Restarts {
+			restarts++
+		}
+		if !doubt.Handover && !doubt.Restarts {
+			short++
+		}
+	}
+	return short, handovers, restarts
+}
+
 // judge returns nil only if the old peers may be deleted.
 func (cmd *moveCommand) judge(salvage *client.Salvage, failed, unanchored int64) error {
 	var reasons []string
 	if failed > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of %d blocks are not wholly moved; run this again when that is mended", failed, len(salvage.Blocks)))
 	}
-	handovers := 0
-	for _, doubt := range salvage.Unsure {
-		if doubt.Handover {
-			handovers++
-		}
+	if salvage.Writable != nil {
+		reasons = append(reasons, fmt.Sprintf("the old network may still take writes, since %v; stop its stewards for good, keep its peers running, and run this again", salvage.Writable))
 	}
-	if unsure := len(salvage.Unsure) - handovers; unsure > 0 {
+	unsure, handovers, restarts := countDoubts(salvage)
+	if restarts > 0 && !cmd.AcceptRestarts {
+		reasons = append(reasons, fmt.Sprintf("in %d old cohorts some members are missing, and others have restarted without the stewards, so they may be restored backups; "+
+			"start the missing ones, or give --accept-restarts if they are gone for good and no peer was restored", restarts))
+	}
+	if unsure > 0 {
 		reasons = append(reasons, fmt.Sprintf("too few members of %d old cohorts vouched for their lists, so there may be more; run this again when they are back", unsure))
 		if !cmd.PublishUnsure {
 			reasons = append(reasons, "nothing of those cohorts is published, since it may have been pruned; if they are gone for good, look at what is saved under --proofs, and give --publish-unsure")

@@ -24,6 +24,10 @@ func TestAcceptingAHandoverAcceptsNoOtherDoubt(t *testing.T) {
 		{moveCommand{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover}}, true},
 		{moveCommand{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover, {}}}, false},
 		{moveCommand{AcceptHandover: true}, client.Salvage{Gaps: []survey.Doubt{{}}}, false},
+		{moveCommand{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{{Handover: true, Restarts: true}}}, false},
+		{moveCommand{AcceptRestarts: true}, client.Salvage{Unsure: []survey.Doubt{{Handover: true, Restarts: true}}}, false},
+		{moveCommand{AcceptRestarts: true}, client.Salvage{Unsure: []survey.Doubt{{Restarts: true}}}, true},
+		{moveCommand{AcceptHandover: true, AcceptRestarts: true}, client.Salvage{Writable: errors.New("it runs")}, false},
 	} {
 		if err := tc.cmd.judge(&tc.salvage, 0, 0); (err == nil) != tc.ok {
 			t.Errorf("case %d: %v", i, err)

@@ -41,7 +41,9 @@ func (cmd *upCommand) Run(ctx context.Context, g *globals) (err error) {
 		}
 	}
 	n, err := localnet.Open(cmd.Dir, localnet.DefaultPlan(cmd.Peers, cmd.Stewards))
-	if err != nil {
+	if errors.Is(err, localnet.ErrTwin) {
+		return badInput("%s: %w", cmd.Dir, err)
+	} else if err != nil {
 		return err
 	}
 	defer n.Close()

@@ -19,6 +19,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,17 +56,21 @@ type Node struct {
 	Process *Process `json:"-"` // likewise; nil before the first
 }
 
+func (node *Node) contact() (proof.Contact, error) {
+	addrs, err := transport.Multiaddrs(node.Listen)
+	return proof.Contact{ID: node.ID, Addrs: addrs}, err
+}
+
 // Seal completes a genesis with the stewards among nodes, and the first few
 // peers as seeds. Only the stewards' keys bear on the network's id, so sealing
 // again moves a network to new addresses.
 func Seal(g *proof.Genesis, nodes []*Node) error {
 	g.Stewards, g.Seeds = nil, nil
 	for _, node := range nodes {
-		addrs, err := transport.Multiaddrs(node.Listen)
+		contact, err := node.contact()
 		if err != nil {
 			return err
 		}
-		contact := proof.Contact{ID: node.ID, Addrs: addrs}
 		if node.Role == Steward {
 			g.Stewards = append(g.Stewards, proof.Steward{Contact: contact, Consensus: node.Consensus})
 		} else if len(g.Seeds) < maxSeeds {
@@ -84,7 +89,8 @@ type Network struct {
 	Nodes   []*Node      // stewards first
 
 	ports ports.Pool
-	lock  io.Closer
+	lock  io.Closer // on the folder
+	claim io.Closer // on the network's id; nil until that is known
 }
 
 // A Plan says what network to found.
@@ -104,7 +110,7 @@ func DefaultPlan(peers, stewards int) Plan {
 }
 
 // Open resumes the network in dir or, if there is none, founds one by plan.
-// No node is running when it returns.
+// No node is running when it returns. It gives [ErrTwin] while a copy of the folder runs.
 func Open(dir string, plan Plan) (n *Network, err error) {
 	n = new(Network)
 	if n.Dir, err = filepath.Abs(dir); err != nil {
@@ -137,6 +143,9 @@ func (n *Network) open(plan Plan) error {
 	}
 	if err == nil {
 		err = Seal(n.Genesis, n.Nodes)
+	}
+	if err == nil && n.claim == nil { // a new network has its id only now
+		n.claim, err = claim(n.Genesis.Network)
 	}
 	if err == nil {
 		err = n.saveLayout()
@@ -171,7 +180,10 @@ func (n *Network) found(plan Plan) error {
 	return nil
 }
 
-func (n *Network) resume() error {
+func (n *Network) resume() (err error) {
+	if n.claim, err = claim(n.Genesis.Network); err != nil {
+		return err
+	}
 	file, err := os.ReadFile(n.layoutPath())
 	if err == nil {
 		err = json.Unmarshal(file, &n.Nodes)
@@ -191,12 +203,16 @@ func (n *Network) resume() error {
 	}
 	n.Stop() // whatever an earlier run left behind
 	var moved []*string
+	var displaced []*Node
 	for _, node := range n.Nodes {
 		for _, addr := range node.addrs() {
 			if !n.ports.Retake(*addr) {
-				moved = append(moved, addr)
+				moved, displaced = append(moved, addr), append(displaced, node)
 			}
 		}
+	}
+	if err := n.checkNotRunning(slices.Compact(displaced)); err != nil {
+		return err
 	}
 	return n.take(moved)
 }
@@ -283,5 +299,8 @@ func (n *Network) Stop() {
 func (n *Network) Close() {
 	n.Stop()
 	n.ports.Release()
+	if n.claim != nil {
+		n.claim.Close()
+	}
 	n.lock.Close()
 }

@@ -2,6 +2,7 @@ package localnet
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -9,6 +10,10 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/transport"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
 )
 
 func open(t *testing.T, dir string) *Network {
@@ -63,4 +68,33 @@ func TestCloseStopsAPausedNode(t *testing.T) {
 	default:
 		t.Fatal("the node is still there")
 	}
+}
+
+func TestACopyOfAFolderDoesNotRunBesideItsOriginal(t *testing.T) {
+	original, dir := open(t, t.TempDir()), t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(original.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	refused := func(dir, beside string) {
+		t.Helper()
+		if _, err := Open(dir, DefaultPlan(12, 4)); !errors.Is(err, ErrTwin) {
+			t.Fatalf("beside %s: got %v, want ErrTwin", beside, err)
+		}
+	}
+	refused(dir, "the original")
+	original.Close()
+	twin := open(t, dir)
+	refused(original.Dir, "the copy")
+
+	peer := twin.All(Peer)[0]
+	secret, _ := home.Identity(peer.Dir)
+	contact, _ := peer.contact()
+	node, err := transport.New(transport.Config{Network: twin.Genesis.Network, Identity: secret, Listen: contact.Addrs, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	node.Serve(rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { return wire.Fail(wire.ErrUnsupported) }))
+	twin.Close()
+	refused(dir, "a peer that was started by hand")
 }

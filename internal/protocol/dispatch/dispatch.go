@@ -144,7 +144,7 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.Close, *wire.AskClosed, *wire.ListPending, *wire.Urgent:
 		// In reply to these a member vouches for its store, which may
-		// have been restored from a backup between any two of them.
+		// have been restored from a backup between any two of them. A move goes by this refusal too.
 		if !p.Agent.StoreChecked() {
 			return StoreUnchecked
 		}

@@ -48,7 +48,7 @@ func (w *write) conditional() (proof.Verified, error) {
 	}
 	// After a write-off the condition is judged by what is left, or no new name could ever be created.
 	gap := w.route.Charter.Gap.Hides(top.revision())
-	if gap && w.route.Charter.Incomplete() && !w.AcrossGap {
+	if gap && w.IfNoGap || gap && w.route.Charter.Incomplete() && !w.AcrossGap {
 		return proof.Verified{}, w.withGap(errors.New("the block's newest revision is in doubt"), gap)
 	}
 	// Only a write-off explains why the cohort has less than this client has seen.

@@ -125,6 +125,17 @@ func TestAConflictDoesNotEndAGap(t *testing.T) {
 	}
 }
 
+// A move has found the block absent. It is then written, and lost.
+func TestAWriteOnConditionOfNoGapIsRefusedAfterAWriteOff(t *testing.T) {
+	c := newLiveCohort(t)
+	c.writeOff(t)
+	w := c.write("atlas", []byte("an old edition"))
+	w.Change.Conditional, w.IfNoGap = true, true
+	if _, err := c.client().Write(c.link(), w); !errors.Is(err, quorum.ErrGap) || !errors.Is(err, quorum.ErrRefused) {
+		t.Errorf("the write ends with %v", err)
+	}
+}
+
 // The block is deleted, and a second delete was cut short. So it has been absent all along.
 func TestAWriteIfAbsentDoesNotConflictWithATombstone(t *testing.T) {
 	c := newLiveCohort(t)

@@ -29,6 +29,7 @@ type Write struct {
 	Bytes       []byte
 	IfUnwritten bool
 	AcrossGap   bool // a condition is judged by what a gap has left, even before the write-off
+	IfNoGap     bool // a condition is refused even in a gap that has been written off
 
 	Floor proof.Revision // a condition is not judged by anything older, except across a gap
 

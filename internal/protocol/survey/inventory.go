@@ -28,6 +28,7 @@ type inventory struct {
 	link       rpc.Link
 	collection proof.Key
 	routes     []*quorum.Route
+	roll       *rollCall
 
 	listers map[proof.Key]*lister
 	all     []*lister
@@ -60,9 +61,9 @@ type lister struct {
 	usefulAt time.Time // when it was last needed, or showed a proof that nobody else had
 }
 
-func newInventory(v *proof.Verifier, link rpc.Link, collection proof.Key, routes []*quorum.Route) *inventory {
+func newInventory(v *proof.Verifier, link rpc.Link, collection proof.Key, routes []*quorum.Route, roll *rollCall) *inventory {
 	inv := &inventory{
-		verifier: v, link: link, collection: collection, routes: routes,
+		verifier: v, link: link, collection: collection, routes: routes, roll: roll,
 		listers: make(map[proof.Key]*lister), found: make(map[proof.Ref]*Remnant), voted: make(map[seat]bool),
 	}
 	for _, peer := range members(routes, v.Genesis().Seeds) {
@@ -130,15 +131,19 @@ func (inv *inventory) review() (more bool) {
 
 // worthWaitingFor reports whether a cohort is not accounted for, and its members' lists could yet change what is said of it.
 func (inv *inventory) worthWaitingFor(ch *proof.Charter) bool {
-	mayBeReady := 0
+	mayBeReady, allMayFinish := 0, true
 	for _, member := range ch.Members {
 		l := inv.listers[member.ID]
+		allMayFinish = allMayFinish && (l.finished || !l.ended)
 		unheard := !l.ended && l.after.IsZero()
 		if unheard || slices.Contains(l.seats, wire.SeatKept{Prefix: ch.Prefix, Term: ch.Term, Ready: true}) {
 			mayBeReady++
 		}
 	}
-	return !inv.accountedFor(ch) && (!inv.lacksOnlyHandover(ch) || mayBeReady > inv.verifier.Genesis().Faults())
+	if allMayFinish && inv.mayRestOnBackups(ch) {
+		return true
+	}
+	return !inv.accountedFor(ch) && (!inv.hasKeepers(ch) || mayBeReady > inv.verifier.Genesis().Faults())
 }
 
 // release stops waiting for a peer's page.
@@ -230,7 +235,7 @@ func (l *lister) vouches(ch *proof.Charter, member proof.Member) (kept, ready bo
 	return kept, kept && l.seats[i].Ready
 }
 
-// accountedFor reports whether the lists that have been finished must hold all that their cohort has saved.
+// accountedFor reports whether the lists that have been finished must hold all that their cohort has saved, unless some are from backups.
 //
 // Any t members share an honest one with the t who saved a write in the term, and with the t who closed it, if it has been closed.
 // What was saved before the term is with any honest member that has finished its handover. One of them has if more say so than
@@ -241,10 +246,22 @@ func (inv *inventory) accountedFor(ch *proof.Charter) bool {
 	return keepers >= g.Threshold && (ready > g.Faults() || ch.Since == ch.Term || inv.voted[seat{ch.Prefix, ch.Term}])
 }
 
-// lacksOnlyHandover reports whether a cohort that is not accounted for would be, if its last handover were known to have ended.
-func (inv *inventory) lacksOnlyHandover(ch *proof.Charter) bool {
+// hasKeepers reports whether t members vouch for what they were given in a term.
+func (inv *inventory) hasKeepers(ch *proof.Charter) bool {
 	keepers, _ := inv.count(ch)
 	return keepers >= inv.verifier.Genesis().Threshold
+}
+
+// mayRestOnBackups reports whether a member that has not listed what it has may be the only one to have a saved write,
+// because the others have been restored. Only the stewards can tell a backup from a store that was merely restarted.
+func (inv *inventory) mayRestOnBackups(ch *proof.Charter) bool {
+	judged, finished := 0, 0
+	for _, member := range ch.Members {
+		l := inv.listers[member.ID]
+		kept, _ := l.vouches(ch, member)
+		judged, finished = judged+count(kept && inv.roll.judged[member.ID]), finished+count(l.finished)
+	}
+	return judged < inv.verifier.Genesis().Threshold && finished < len(ch.Members)
 }
 
 // count returns how many members vouch for what they were given in a term, and how many for what came before it too.
@@ -266,7 +283,7 @@ func (inv *inventory) neverSaved(r *Remnant) bool {
 	}
 	lacking, ch := 0, &r.cohort.Charter.Charter
 	for _, member := range ch.Members {
-		if _, ready := inv.listers[member.ID].vouches(ch, member); ready && !r.shownBy(member.ID) {
+		if _, ready := inv.listers[member.ID].vouches(ch, member); ready && inv.roll.judged[member.ID] && !r.shownBy(member.ID) {
 			lacking++
 		}
 	}
@@ -277,10 +294,10 @@ func (r *Remnant) shownBy(peer proof.Key) bool {
 	return slices.ContainsFunc(r.holders, func(c proof.Contact) bool { return c.ID == peer })
 }
 
-// account returns nil if a cohort is accounted for, and otherwise says which of its members fall short.
-func (inv *inventory) account(route *quorum.Route) error {
-	ch := &route.Charter.Charter
-	if inv.accountedFor(ch) {
+// doubt returns nil if a cohort's members can have nothing that was saved and is not listed. Otherwise it says which of them fall short.
+func (inv *inventory) doubt(ch *proof.Charter) *Doubt {
+	accounted, restarts := inv.accountedFor(ch), inv.mayRestOnBackups(ch)
+	if accounted && !restarts {
 		return nil
 	}
 	var faults []string
@@ -293,9 +310,13 @@ func (inv *inventory) account(route *quorum.Route) error {
 			faults = append(faults, member.ID.Short()+" has lost the store that it had")
 		case !kept:
 			faults = append(faults, member.ID.Short()+" has lost records, or is in another term")
+		case restarts && !inv.roll.judged[member.ID]:
+			faults = append(faults, member.ID.Short()+" cannot show that it is not a restored backup")
 		case !ready:
 			faults = append(faults, member.ID.Short()+" cannot show that it finished its handover")
 		}
 	}
-	return fmt.Errorf("too few members of term %d vouch for their lists: %s", ch.Term, strings.Join(faults, "; "))
+	reason := fmt.Errorf("too few members of term %d vouch for their lists: %s", ch.Term, strings.Join(faults, "; "))
+	enough := inv.hasKeepers(ch)
+	return &Doubt{Cohort: ch.Prefix, Reason: reason, Handover: enough && !accounted, Restarts: enough && restarts}
 }

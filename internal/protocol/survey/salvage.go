@@ -15,7 +15,7 @@ import (
 )
 
 // A Salvage is every revision of one collection that the peers can prove, but for those that have been pruned. It needs no stewards.
-// Nothing that was saved is left out of it, unless it lists a cohort as unsure or as having a gap.
+// Nothing that was saved is left out of it, unless it lists a cohort as unsure or as having a gap, or the network is writable.
 type Salvage struct {
 	// Blocks has the revisions of each block, oldest first, so that the last is the one that a read would return.
 	Blocks [][]*Remnant
@@ -23,6 +23,8 @@ type Salvage struct {
 	Unsure []Doubt
 	// Gaps lists the cohorts that have lost terms, in which any block of theirs may have been written.
 	Gaps []Doubt
+	// Writable says why the network may have saved more during the listing, or may yet. It is nil if no cohort could take a write.
+	Writable error
 }
 
 // A Doubt says why a cohort may have saved more than was found.
@@ -30,8 +32,10 @@ type Doubt struct {
 	Cohort proof.Prefix
 	Reason error
 	// Handover says that t members have listed all that they were given, and cannot show that their last handover ended.
-	// If it did, nothing is left out.
 	Handover bool
+	// Restarts says that t members have listed all that they have, but too few of them are known not to be restored backups, and
+	// another member has not listed what it has. If Handover or Restarts is set, there is no doubt but those that they name.
+	Restarts bool
 }
 
 // A Remnant is a proven revision, and the peers that have shown it.
@@ -59,14 +63,17 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 	if err != nil {
 		return nil, err
 	}
-	inv := newInventory(s.Verifier, link, collection, routes)
-	if inv.run(); link.Err() != nil {
+	inv := newInventory(s.Verifier, link, collection, routes, s.callRoll(link, routes))
+	inv.run()
+	later, _ := s.askAll(link, routes)
+	if inv.roll.narrow(later); link.Err() != nil {
 		return nil, link.Err()
 	}
+	salvage.Writable = inv.roll.writable()
 	for _, route := range routes {
 		ch := &route.Charter.Charter
-		if err := inv.account(route); err != nil {
-			salvage.Unsure = append(salvage.Unsure, Doubt{Cohort: ch.Prefix, Reason: err, Handover: inv.lacksOnlyHandover(ch)})
+		if doubt := inv.doubt(ch); doubt != nil {
+			salvage.Unsure = append(salvage.Unsure, *doubt)
 		}
 		if ch.Gap != (proof.Gap{}) {
 			salvage.Gaps = append(salvage.Gaps, Doubt{Cohort: ch.Prefix, Reason: quorum.GapError(ch)})

@@ -7,10 +7,89 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
+
+// orphaned returns a link to peers that have run since their stewards stopped. They answer all but a roll call as answer says.
+func orphaned(net *prooftest.Network, answer func(proof.Contact, wire.Message) (wire.Message, time.Duration)) rpc.Link {
+	return rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch request.(type) {
+		case *wire.AskWaiting:
+			return nil, rpctest.Never
+		case *wire.AskClosed:
+			return wire.Fail(wire.ErrMissing), time.Millisecond
+		}
+		return answer(to, request)
+	})
+}
+
+// Each letter is a member:
+//
+//	j  has had its store judged, and holds no lease
+//	o  holds a lease
+//	e  holds one that is about to end
+//	l  gets one during the listing
+//	r  has restarted without the stewards
+//	R  does so during the listing
+//	s  is like r, and slow over its list
+//	-  is silent
+func TestASalvageSaysIfMoreCanBeSavedOrItsListsMayBeBackups(t *testing.T) {
+	for _, tc := range []struct {
+		members                      string
+		stewards, writable, restarts bool
+	}{
+		{members: "jjjjj--"},
+		{members: "jjjjjoo"},
+		{members: "eeeeeee"},
+		{members: "rrrrrrs"},
+		{members: "jjjjjjj", stewards: true, writable: true},
+		{members: "jjjjooo", writable: true},
+		{members: "lllllll", writable: true},
+		{members: "rrrjj--", restarts: true},
+		{members: "rrjjjj-", restarts: true},
+		{members: "Rjjjj--", restarts: true},
+	} {
+		net := prooftest.New(5, 7)
+		ch := net.Seat(proof.Prefix{}).Charter
+		route := &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
+		var pages, queries [7]int
+		link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			seat := ch.Seat(to.ID)
+			if seat < 0 && tc.stewards {
+				return new(wire.Waiting), time.Millisecond
+			} else if seat < 0 || tc.members[seat] == '-' {
+				return nil, rpctest.Never
+			}
+			switch kind, listed := tc.members[seat], pages[seat] > 0; request.(type) {
+			case *wire.AskClosed:
+				if kind == 'r' || kind == 's' || kind == 'R' && listed {
+					return wire.Fail(wire.ErrBusy), time.Millisecond
+				}
+				return wire.Fail(wire.ErrMissing), time.Millisecond
+			case *wire.Query:
+				queries[seat]++
+				open := kind == 'o' || kind == 'l' && listed || kind == 'e' && queries[seat] == 1
+				return &wire.Head{Standing: wire.Standing{Term: ch.Term, Open: open}}, time.Millisecond
+			case *wire.Salvage:
+				page := &wire.Salvaged{Store: ch.Members[seat].Store, Seats: []wire.SeatKept{{Term: ch.Term, Ready: true}}}
+				if pages[seat]++; kind == 's' && pages[seat] < 60 {
+					page.Next.Revision = proof.Revision{Term: 1, Seq: 1}
+				}
+				return page, time.Second
+			}
+			return &wire.Located{Route: route}, time.Millisecond
+		})
+		s := survey.Surveyor{Verifier: net.Verifier(), Routes: quorum.NewClient(net.Verifier(), 8, nil)}
+		_, _ = s.Routes.Learn(route)
+		salvage, err := s.Salvage(link, net.Owner.Key())
+		if err != nil || (salvage.Writable != nil) != tc.writable || (len(salvage.Unsure) > 0) != tc.restarts || tc.restarts && !salvage.Unsure[0].Restarts {
+			t.Errorf("%+v gives %+v, %v", tc, salvage, err)
+		}
+	}
+}
 
 // Each member lists two pages. The first so many members spoil one of them.
 func TestACohortIsAccountedForByTheRulesOfAHandover(t *testing.T) {
@@ -32,7 +111,7 @@ func TestACohortIsAccountedForByTheRulesOfAHandover(t *testing.T) {
 			ch.Term = net.NextTerm() // which takes over from that one
 			ch.Anchor = net.Epoch(ch.Hash())[0]
 			route := &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
-			link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			link := orphaned(net, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 				list, ok := request.(*wire.Salvage)
 				if !ok {
 					return &wire.Located{Route: route}, time.Millisecond
@@ -73,7 +152,7 @@ func TestASalvageDoesNotStopAtMembersWhoSleptThroughTheirReplacement(t *testing.
 		routeOf := func(ch proof.SignedCharter) *wire.Route {
 			return &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
 		}
-		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		link := orphaned(net, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 			ch, delay := former, time.Millisecond
 			if present.Seat(to.ID) >= 0 {
 				ch, delay = present, 100*time.Millisecond
@@ -104,7 +183,7 @@ func TestACohortThatCannotShowItsHandoverIsToldApartAndNotWaitedFor(t *testing.T
 		ch.Term = net.NextTerm()
 		ch.Anchor = net.Epoch(ch.Hash())[0]
 		route := &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
-		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		link := orphaned(net, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 			if _, ok := request.(*wire.Salvage); !ok {
 				return &wire.Located{Route: route}, time.Millisecond
 			}
