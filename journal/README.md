@@ -177,3 +177,4 @@ These were fixed after `df229703`:
 - [archive-321](bugs/archive-321.md): `move` exited with 0 on the word of restored peers
 - [archive-322](bugs/archive-322.md): `move` missed a gap that opened between a block's log and its write
 - [outside-323](bugs/outside-323.md): A copy of `up`'s folder wrote to the original network
+- [outside-403](bugs/outside-403.md): The dashboard's test fails for what Chromium's own pages log

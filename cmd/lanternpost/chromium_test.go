@@ -82,7 +82,7 @@ func (b *tab) close() (console string) {
 	b.orders.Close()
 	b.chromium.Wait() // and so for each of its processes, since they share the log
 	for line := range strings.Lines(b.log.String()) {
-		if strings.Contains(line, ":CONSOLE") {
+		if strings.Contains(line, ":CONSOLE") && !strings.Contains(line, `", source: chrome://`) { // Chromium's own pages share the log
 			console += line
 		}
 	}
