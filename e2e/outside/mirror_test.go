@@ -59,9 +59,9 @@ func (n *network) publish(files texts, names ...string) {
 // syncMirror runs the documented command once on a mirror that has some files. It fails the test
 // if a file has gone from the mirror, or if rclone reports success and the mirror is not the source.
 // Only a file that has changed may be left in the backup folder instead, and only along with an error.
-func syncMirror(t *testing.T, what, address string, mirror, source texts, flags ...string) error {
+func (n *network) syncMirror(t *testing.T, what, address string, mirror, source texts, flags ...string) error {
 	dir, backup := mirror.write(t), t.TempDir()
-	args := []string{"sync", "--config", "", "--retries", "1", "--low-level-retries", "1", "--webdav-url", address, "--webdav-vendor", "owncloud", "--webdav-encoding", "Slash,Dot", "--no-unicode-normalization", "--backup-dir", backup, ":webdav:", dir}
+	args := n.mirrorCommand(address, dir, backup)[1:]
 	output, err := exec.Command("rclone", append(args, flags...)...).CombinedOutput()
 	if _, ran := err.(*exec.ExitError); err != nil && !ran {
 		t.Fatal(err)
@@ -113,7 +113,7 @@ func TestNoOutageMakesRcloneDeleteAFileFromAMirror(t *testing.T) {
 			fmt.Fprint(w, body[:strings.LastIndex(body, "\n")+1])
 		},
 	} {
-		const requestsInASync = 6 // the collection, three folders, the new file and the changed one
+		const requestsInASync = 10 // the collection and three folders twice, the new file and the changed one
 		for struck := range requestsInASync {
 			var turn sync.Mutex
 			requests := 0
@@ -127,7 +127,7 @@ func TestNoOutageMakesRcloneDeleteAFileFromAMirror(t *testing.T) {
 				}
 			}))
 			address, what := proxy.URL+"/archive/files/"+n.Collection, fmt.Sprintf("%s at request %d", name, struck)
-			err := syncMirror(t, what, address, mirror, source)
+			err := n.syncMirror(t, what, address, mirror, source)
 			t.Logf("%s: %.200v", what, err)
 			turn.Lock()
 			if requests <= struck && err == nil {
@@ -135,7 +135,7 @@ func TestNoOutageMakesRcloneDeleteAFileFromAMirror(t *testing.T) {
 			}
 			requests = struck + 1
 			turn.Unlock()
-			eventually(t, "a sync succeeds again", func() error { return syncMirror(t, "after "+what, address, mirror, source, "--user-agent", "a mirror") })
+			eventually(t, "a sync succeeds again", func() error { return n.syncMirror(t, "after "+what, address, mirror, source, "--user-agent", "a mirror") })
 			proxy.Close()
 		}
 	}
@@ -163,14 +163,18 @@ func TestMembersWhoAreBehindDoNotMakeRcloneDeleteWhatIsNewer(t *testing.T) {
 		}
 		return nil
 	})
+	// Another gateway behind the same address may have given rclone a newer listing.
+	if r := gateway.request("GET", collection+"letters/a.txt", nil, "User-Agent: rclone/v1.60.1"); r.status != http.StatusServiceUnavailable {
+		t.Errorf("rclone gets an unconfirmed file: %v", r)
+	}
 	letters := texts{"a.txt": "a", "b.txt": "b"}
 	for path, mirror := range map[string]texts{collection: files, collection + "letters/": letters} {
-		if err := syncMirror(t, path, gateway.Gateway+path, mirror, mirror); err == nil || !strings.Contains(err.Error(), "503") {
+		if err := n.syncMirror(t, path, gateway.Gateway+path, mirror, mirror); err == nil || !strings.Contains(err.Error(), "503") {
 			t.Errorf("a sync of %s ends with %v", path, err)
 		}
 	}
 	unknown := gateway.Gateway + "/files/" + strings.Repeat("ab", 32)
 	n.signal(syscall.SIGCONT, peers[2:]...)
-	eventually(t, "a sync succeeds again", func() error { return syncMirror(t, "afterwards", gateway.Gateway+collection, files, files) })
-	syncMirror(t, "a mistyped collection", unknown, files, files)
+	eventually(t, "a sync succeeds again", func() error { return n.syncMirror(t, "afterwards", gateway.Gateway+collection, files, files) })
+	n.syncMirror(t, "a mistyped collection", unknown, files, files)
 }

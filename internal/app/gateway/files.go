@@ -28,6 +28,12 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	a, err := g.archive(segments[0])
+	var address string
+	if isWget(r) {
+		segments, address = undoLinkForWget(r, segments)
+	} else if err == nil && (isRclone(r) || r.Method == methodPropfind) {
+		segments, err = g.keepToMirrored(r, a, segments)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -42,11 +48,21 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	// rclone gives its copy the time from a confirmed listing, so it would never replace older bytes.
+	t.strict = t.strict || isRclone(r) && t.revision.IsZero()
 	p, err := g.find(w, r, a, segments[1:], t)
 	if err != nil {
 		return err
 	} else if p.file.Kind == archive.Dir {
 		return serveDir(w, r, p.folder, p.file.Entry)
+	}
+	if t.revision.IsZero() && r.Method == http.MethodGet && (isRclone(r) || isWget(r)) {
+		if err := g.checkRange(r, segments[0], p); err != nil {
+			return err
+		} else if isWget(r) {
+			sendToRevision(w, address, p)
+			return nil
+		}
 	}
 	return g.serveFile(w, r, p.folder, p.key, p.file)
 }

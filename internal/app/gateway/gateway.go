@@ -257,7 +257,7 @@ func status(err error) int {
 		return http.StatusInsufficientStorage
 	case is(client.ErrForbidden):
 		return http.StatusForbidden
-	case is(client.ErrConflict):
+	case is(client.ErrConflict), is(errUnsafeRange):
 		return http.StatusPreconditionFailed
 	case is(client.ErrRefused):
 		return http.StatusServiceUnavailable

@@ -378,11 +378,16 @@ func TestEverySpellingOfACollectionHasTheSameArchive(t *testing.T) {
 // In HTTP/1.0, which a proxy may speak, a page of unknown length ends when the connection does. And a browser shows whatever has come.
 func TestAListingThatIsCutShortSaysSo(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		page := listing{w: w, title: "letters/"}
-		for i := range 1000 {
-			page.add(row{Name: fmt.Sprint(i), Link: link(fmt.Sprint(i))})
-		}
-		page.finish(client.ErrRefused)
+		walks := 0
+		sendListing(w, "letters/", func(page listing) error {
+			for i := range 1000 {
+				page.add(row{Name: fmt.Sprint(i), Link: link(fmt.Sprint(i))})
+			}
+			if walks++; walks == 1 {
+				return nil
+			}
+			return client.ErrRefused
+		})
 	}))
 	defer server.Close()
 	for _, version := range []string{"1.0", "1.1"} {
@@ -396,7 +401,7 @@ func TestAListingThatIsCutShortSaysSo(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if body, err := io.ReadAll(reply.Body); !strings.Contains(string(body), "cut short") || version == "1.1" && err == nil {
+		if body, err := io.ReadAll(reply.Body); !strings.Contains(string(body), "cut short") || err == nil {
 			t.Errorf("HTTP/%s: %s, and the page ends with %q and the error %v", version, reply.Status, body[len(body)-40:], err)
 		}
 	}

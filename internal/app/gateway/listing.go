@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"fmt"
 	"html/template"
+	"io"
 	"net/http"
 	"net/url"
 	"path"
@@ -43,39 +45,53 @@ td + td { text-align: right; white-space: nowrap; opacity: .7 }
 
 type row struct{ Name, Link, Size, Note string }
 
-// A listing streams a page, so that a folder of any size takes no memory.
-type listing struct {
-	w       http.ResponseWriter
-	title   string
-	started bool
-}
+// listingKind has a space before its semicolon, which HTTP allows and rclone does not. So rclone fails
+// on a listing even under a user agent that hides it from [sendToWebDAV].
+const listingKind = "text/html ; charset=utf-8"
 
-func (l *listing) start() {
-	if !l.started {
-		l.started = true
-		l.w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		listingPage.ExecuteTemplate(l.w, "head", l.title)
+// A listing writes the rows of a page.
+type listing struct{ w io.Writer }
+
+func (l listing) add(r row) { listingPage.ExecuteTemplate(l.w, "row", r) }
+
+// writeListing writes a page, which lacks its end if the rows fail.
+func writeListing(w io.Writer, title string, rows func(listing) error) error {
+	listingPage.ExecuteTemplate(w, "head", title)
+	if err := rows(listing{w}); err != nil {
+		return err
 	}
+	listingPage.ExecuteTemplate(w, "foot", nil)
+	return nil
 }
 
-func (l *listing) add(r row) {
-	l.start()
-	listingPage.ExecuteTemplate(l.w, "row", r)
+// A byteCount counts what is written to it.
+type byteCount int64
+
+func (n *byteCount) Write(p []byte) (int, error) {
+	*n += byteCount(len(p))
+	return len(p), nil
 }
 
-// finish ends the page or, given an error, makes sure that it cannot pass for whole.
-func (l *listing) finish(err error) error {
-	switch {
-	case err == nil:
-		l.start()
-		listingPage.ExecuteTemplate(l.w, "foot", nil)
-	case l.started:
-		// A browser shows whatever has come, and in HTTP/1.0 nothing else tells a broken reply from a whole one.
-		l.add(row{Name: "This list was cut short, because the network did not serve the rest. Try again."})
-		http.NewResponseController(l.w).Flush()
+// cutShort ends a page that has failed half way, since a browser shows whatever has come.
+const cutShort = "<tr><td>This list was cut short, because the network did not serve the rest. Try again.\n"
+
+// sendListing sends a page with its length: in HTTP/1.0, which proxies speak, nothing else tells a broken reply
+// from a whole one. It goes through the rows twice, so that a folder of any size takes no memory.
+func sendListing(w http.ResponseWriter, title string, rows func(listing) error) error {
+	var size byteCount
+	if err := writeListing(&size, title, rows); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", listingKind)
+	// A whole page ends with blanks in the place of the notice, so that one with the notice is always too short.
+	w.Header().Set("Content-Length", fmt.Sprint(size+byteCount(len(cutShort))))
+	if writeListing(w, title, rows) != nil {
+		io.WriteString(w, cutShort)
+		http.NewResponseController(w).Flush()
 		panic(http.ErrAbortHandler)
 	}
-	return err
+	fmt.Fprintf(w, "%*s", len(cutShort), "\n")
+	return nil
 }
 
 // link returns a relative link to a name. The dot keeps a colon in it from making a scheme.
@@ -104,7 +120,10 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 	if err != nil || endedByCondition(w, r) {
 		return err
 	}
-	page := listing{w: w, title: "Folders"}
+	return sendListing(w, "Folders", func(page listing) error { listFolders(page, list); return nil })
+}
+
+func listFolders(page listing, list *archive.List) {
 	for _, f := range list.Folders {
 		page.add(row{f.Name + "/", link(linkName(list, f.Name)) + "/", humanize.IBytes(uint64(f.Bytes)), "revision " + f.Revision.String()})
 	}
@@ -118,7 +137,6 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 		page.add(row{Name: "The network cannot confirm this list: there may be more folders, or newer revisions."})
 	}
 	page.addMarks(list.Caveat())
-	return page.finish(nil)
 }
 
 // linkName returns the one segment by which to link to a folder. Its slashes stay only if every other way is ambiguous.
@@ -140,19 +158,24 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, di
 	if redirected(w, r) || endedByCondition(w, r) {
 		return nil
 	}
-	var query string
+	return sendListing(w, path.Join(folder.Name, dir.Path)+"/", func(page listing) error { return listDir(page, r, folder, dir) })
+}
+
+func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.Entry) error {
+	query, linkToFile := "", link
 	if r.URL.Query().Has("revision") {
 		query = "?revision=" + folder.Block.Revision.String()
+	} else if isWget(r) {
+		linkToFile = linkForWget
 	}
-	page := listing{w: w, title: path.Join(folder.Name, dir.Path) + "/"}
 	for e, err := range folder.List(r.Context(), dir) {
 		if err != nil {
-			return page.finish(err)
+			return err
 		}
 		modified := e.Modified.UTC().Format(time.DateTime)
 		switch e.Kind {
 		case archive.File:
-			page.add(row{e.Name(), link(e.Name()) + query, humanize.IBytes(uint64(e.Size)), modified})
+			page.add(row{e.Name(), linkToFile(e.Name()) + query, humanize.IBytes(uint64(e.Size)), modified})
 		case archive.Dir:
 			page.add(row{e.Name() + "/", link(e.Name()) + "/" + query, "", modified})
 		case archive.Link:
@@ -163,11 +186,11 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, di
 		page.add(row{Name: "The network cannot confirm this list: there may be a newer revision."})
 	}
 	page.addMarks(folder.Block.Caveat(client.GetOptions{}))
-	return page.finish(nil)
+	return nil
 }
 
 // addMarks puts into words what a reader of the page would not see in its headers.
-func (l *listing) addMarks(c client.Caveat) {
+func (l listing) addMarks(c client.Caveat) {
 	if c.Unanchored {
 		l.add(row{Name: "This list rests on an unanchored revision: nothing shows when that was made."})
 	}

@@ -30,7 +30,10 @@ const (
 	// Without the encoding, every second run deletes a file whose name has a control character.
 	// If it normalizes, it copies only one of two names that differ in how an accent is encoded, and reports success.
 	// Without a backup folder, rclone 1.60 loses its old copy of a changed file if the download breaks.
-	mirrorCommand = "rclone sync --webdav-url URL --webdav-vendor owncloud --webdav-encoding Slash,Dot --no-unicode-normalization --backup-dir OLD :webdav: DIR"
+	// With several streams or low-level retries it fetches a file in parts, which may be of two versions.
+	// Unless it deletes first, a file stays in the way of a folder that has taken its name.
+	mirrorCommand = "rclone sync --webdav-url URL --webdav-vendor owncloud --webdav-encoding Slash,Dot --no-unicode-normalization " +
+		"--multi-thread-streams 0 --low-level-retries 1 --delete-before --create-empty-src-dirs --backup-dir OLD :webdav: DIR"
 )
 
 // A resource is one entry of a WebDAV listing.
@@ -63,12 +66,8 @@ func (g *gateway) propfind(w http.ResponseWriter, r *http.Request, a *archive.Ar
 	p, err := g.find(w, r, a, segments, t)
 	w.Header()["Cache-Control"] = cacheNever
 	switch {
-	case notFound(err) && errors.Is(err, client.ErrGap): // a mirror may have the last copy
-		return fmt.Errorf("%w: %q was not found, but it may have been saved: %w", client.ErrRefused, strings.Join(segments, "/"), client.ErrGap)
-	case notFound(err) && client.CaveatOf(err).Err() != nil:
-		return fmt.Errorf("%w: a mirror must not drop its copy: %w", client.ErrRefused, err)
 	case err != nil:
-		return err
+		return refuseIfInDoubt(err)
 	case p.folder.Block.Forked:
 		return fmt.Errorf("%w: %q has two different revisions numbered %v", client.ErrRefused, p.folder.Name, p.folder.Block.Revision)
 	}
@@ -79,6 +78,14 @@ func (g *gateway) propfind(w http.ResponseWriter, r *http.Request, a *archive.Ar
 			}
 		}
 	})
+}
+
+// refuseIfInDoubt turns an absence that has a gap or another caveat into a refusal, since a mirror may have the last copy.
+func refuseIfInDoubt(err error) error {
+	if notFound(err) && (errors.Is(err, client.ErrGap) || client.CaveatOf(err).Err() != nil) {
+		return fmt.Errorf("%w: it may have been saved, so a mirror must not drop its copy: %w", client.ErrRefused, err)
+	}
+	return err
 }
 
 // propfindFolders lists a collection.
@@ -167,8 +174,6 @@ func (e resource) write(w io.Writer, href, query string) {
 		html.EscapeString(href+query), properties)
 }
 
-func isRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
-
 // sendToWebDAV refuses an HTML listing to rclone, which would follow it with a HEAD for each file, and take any that failed for absent.
 // All that rclone shows of a refusal is its status line, and net/http lets no handler word that, so this writes the reply itself.
 func sendToWebDAV(w http.ResponseWriter, r *http.Request) error {
@@ -177,7 +182,7 @@ func sendToWebDAV(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer conn.Close()
-	const advice = "With --http-url an outage can make rclone delete files, so use WebDAV with the same URL: " + mirrorCommand + "\n"
+	const advice = "With --http-url an outage can make rclone delete files, so use WebDAV with the same URL, and a new folder as OLD for each run: " + mirrorCommand + "\n"
 	h := w.Header()
 	h["Cache-Control"] = cacheNever
 	h.Set("Content-Type", "text/plain; charset=utf-8")
