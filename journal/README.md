@@ -150,6 +150,14 @@ These were fixed after `df229703`:
 - [outside-377](bugs/outside-377.md): The filter did not find a path that it had just shown
 - [outside-378](bugs/outside-378.md): Changed files were not compared if a link led to their folder
 - [outside-379](bugs/outside-379.md): The reading room and the dashboard named wrong causes
+- [archive-420](bugs/archive-420.md): `rclone` and `wget` joined two versions of a file
+- [archive-421](bugs/archive-421.md): Adding `photos` emptied the mirror of `photos/2020`
+- [archive-422](bugs/archive-422.md): A mirror kept old bytes under the new time
+- [archive-423](bugs/archive-423.md): nginx took a cut listing for whole, and cached it for a year
+- [archive-424](bugs/archive-424.md): A mirror was stuck once a file became a folder, and lacked empty folders
+- [archive-425](bugs/archive-425.md): `wget -r` left a listing in the place of a stored `index.html`
+- [archive-426](bugs/archive-426.md): Under another user agent, `rclone --http-url` still deleted files in an outage
+- [archive-427](bugs/archive-427.md): A mirror misses a change that keeps the size, within one second
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
 - [archive-311](bugs/archive-311.md): `--exclude` dropped files that it did not name, and published some that it did

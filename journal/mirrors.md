@@ -43,4 +43,4 @@ A WebDAV listing has each size and time in it, so there is no request for a sing
 `rclone` 1.60 writes a changed file over the mirror's old copy, and removes the file if that download breaks. It then exits with an error, and the next run fetches the file.
 A gateway reads a file of up to 1 MiB whole before it answers. For a larger one, or a gateway that dies in the middle, no server can prevent this. We had overlooked that until the test cut a download short. So the command that we give has `--backup-dir`, which moves the old copy aside first.
 
-The refusal goes by the user agent, so `--http-url` together with `--user-agent` still gets HTML, and is as unsafe as it was.
+A change that keeps the size and the second [is missed](bugs/archive-427.md). [archive-420](bugs/archive-420.md) to [archive-426](bugs/archive-426.md) tell what else `rclone` and `wget` need of a gateway.

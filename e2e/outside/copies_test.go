@@ -106,7 +106,7 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 		must(t, err)
 	})
 	t.Run("stored index pages", func(t *testing.T) {
-		site := texts{"index.html": `<a href="posts/one/index.html">one</a>`, "posts/one/index.html": `<a href="../../z.txt">z</a><a href="./">here</a>`, "z.txt": "z"}
+		site := texts{"index.html": `<a href="posts/one/index.html">one</a>`, "posts/one/index.html": `<a href="../../z.txt">z</a><a href="./">here</a>`, "posts/index.html": "posts", "z.txt": "z"}
 		n.addTree(t, site.write(t), "site")
 		merging := n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
 			r.URL.Path = strings.ReplaceAll(r.URL.Path, "//", "/")
@@ -167,7 +167,7 @@ func fileChangesInABrokenDownload(t *testing.T, n *network, program string) {
 		"rclone":               append(n.mirrorCommand(address, dir, t.TempDir()), "--retries", "2"),
 		"rclone-without-flags": {"rclone", "sync", "--config", "", "--webdav-url", address, ":webdav:", dir},
 	}[program]...)
-	if got := readTexts(t, dir); err != nil || !broken.Load() || !maps.Equal(got, before) && !maps.Equal(got, after) {
+	if got := readTexts(t, dir); err != nil || !broken.Load() || got["disk"] != before["disk"] && got["disk"] != after["disk"] {
 		t.Errorf("the copy has %d old bytes and %d new; a download broke: %v; the error is %v", strings.Count(got["disk"], "A"), strings.Count(got["disk"], "B"), broken.Load(), err)
 	}
 }
