@@ -154,10 +154,11 @@ These were fixed after `df229703`:
 - [archive-421](bugs/archive-421.md): Adding `photos` emptied the mirror of `photos/2020`
 - [archive-422](bugs/archive-422.md): A mirror kept old bytes under the new time
 - [archive-423](bugs/archive-423.md): nginx took a cut listing for whole, and cached it for a year
-- [archive-424](bugs/archive-424.md): A mirror was stuck once a file became a folder, and lacked empty folders
 - [archive-425](bugs/archive-425.md): `wget -r` left a listing in the place of a stored `index.html`
 - [archive-426](bugs/archive-426.md): Under another user agent, `rclone --http-url` still deleted files in an outage
 - [archive-427](bugs/archive-427.md): A mirror misses a change that keeps the size, within one second
+- [archive-424](bugs/archive-424.md): A mirror lacked empty folders
+- [archive-430](bugs/archive-430.md): A mirror is stuck once a file has become a folder, or the reverse
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
 - [archive-311](bugs/archive-311.md): `--exclude` dropped files that it did not name, and published some that it did

@@ -113,7 +113,7 @@ func TestNoOutageMakesRcloneDeleteAFileFromAMirror(t *testing.T) {
 			fmt.Fprint(w, body[:strings.LastIndex(body, "\n")+1])
 		},
 	} {
-		const requestsInASync = 10 // the collection and three folders twice, the new file and the changed one
+		const requestsInASync = 6 // the collection, three folders, the new file and the changed one
 		for struck := range requestsInASync {
 			var turn sync.Mutex
 			requests := 0

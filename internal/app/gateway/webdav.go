@@ -31,9 +31,9 @@ const (
 	// If it normalizes, it copies only one of two names that differ in how an accent is encoded, and reports success.
 	// Without a backup folder, rclone 1.60 loses its old copy of a changed file if the download breaks.
 	// With several streams or low-level retries it fetches a file in parts, which may be of two versions.
-	// Unless it deletes first, a file stays in the way of a folder that has taken its name.
+	// It must not delete first, since rclone 1.73 then empties a folder whose listing has failed.
 	mirrorCommand = "rclone sync --webdav-url URL --webdav-vendor owncloud --webdav-encoding Slash,Dot --no-unicode-normalization " +
-		"--multi-thread-streams 0 --low-level-retries 1 --delete-before --create-empty-src-dirs --backup-dir OLD :webdav: DIR"
+		"--multi-thread-streams 0 --low-level-retries 1 --create-empty-src-dirs --backup-dir OLD :webdav: DIR"
 )
 
 // A resource is one entry of a WebDAV listing.
@@ -182,7 +182,7 @@ func sendToWebDAV(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer conn.Close()
-	const advice = "With --http-url an outage can make rclone delete files, so use WebDAV with the same URL, and a new folder as OLD for each run: " + mirrorCommand + "\n"
+	const advice = "With --http-url an outage can make rclone delete files, so use WebDAV with the same URL: " + mirrorCommand + "\n"
 	h := w.Header()
 	h["Cache-Control"] = cacheNever
 	h.Set("Content-Type", "text/plain; charset=utf-8")
