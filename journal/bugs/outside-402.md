@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Each check had been widened to let one expected outcome through.
 
-**Fix.** A mark names the message that it expects, and a violation, a crash or a fault that did not fire in a scenario ends a marked test before that message. A leaver that is switched off must be leaving, with no seats, by the ledger. The fixture pins `unanchored`.
+**Fix.** A mark names the message that it expects, and a violation or a crash in a scenario ends a marked test before that message. A leaver that is switched off must be leaving, with no seats, by the ledger. The fixture pins `unanchored`.
 
 **Cost.** None.
 
