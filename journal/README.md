@@ -41,11 +41,34 @@ A bug's name gives the area or the check in which it was found.
 
 ### Open
 
-Most of these were tried in vain, or only in part. Each file says what was tried, or that nothing was, and [the README](../README.md#known-issues) says what to do meanwhile.
+Each file says what was tried, or that nothing was. [The README](../README.md#known-issues) lists the same bugs for users.
 
+- [writes-470](bugs/writes-470.md): Five bad members of seven can acknowledge a write and drop it
+- [repair-471](bugs/repair-471.md): Five bad members can have a former holder release the last copy, and then drop theirs
+- [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without`, the ledger forgets what was agreed since, and an epoch can be signed twice
+- [archive-473](bugs/archive-473.md): `add` saves a partly unmounted tree as if its files had been deleted
+- [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
+- [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
+- [reads-476](bugs/reads-476.md): A home of `7df0df12` that lost its `floors` before the upgrade does not miss them
+- [repair-474](bugs/repair-474.md): Three liars can hide a loss from members whose disks are full
+- [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy, and can miss a holder that has been back for under a minute
+- [store-477](bugs/store-477.md): A store whose index was lost before its first upgrade can report a pruned revision as lost
+- [protocol-479](bugs/protocol-479.md): An exported proof becomes unanchored once its stewards have been replaced
+- [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
+- [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
+- [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count, and have its own findings listed before true ones
+- [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
+- [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
+- [reads-461](bugs/reads-461.md): On a line of 1 or 2 Mbit/s, `ls --blocks` leaves out many names, and exits with 9
+- [reads-462](bugs/reads-462.md): With a round trip of 1.2 s or more, reads are unconfirmed, or are refused as if nobody answered
+- [writes-463](bugs/writes-463.md): A near writer that keeps writing a block starves a distant one, whose `put` exits with 6
+- [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
+- [reads-466](bugs/reads-466.md): During a long handover, a read of a deleted block is refused after 3 s, whatever `--timeout` says
+- [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
+- [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
 - [store-19](bugs/store-19.md): An owner can publish any number of proofs that it has kept back, though its quota is spent
@@ -62,6 +85,11 @@ Most of these were tried in vain, or only in part. Each file says what was tried
 - [store-100](bugs/store-100.md): With no free inodes, compaction cannot free the files written since the index was last saved
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
+- [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
+- [store-484](bugs/store-484.md): Anyone's listings can push a large collection's names out of a member's 128 MiB, and one that was too large is refused until a restart
+- [store-488](bugs/store-488.md): A store learns that it has no free inodes only when it needs one, so one write can exit with 6
+- [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
+- [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
 - [transport-100](bugs/transport-100.md): While mute addresses never stop coming, a dial that needs over a second can starve
 - [transport-131](bugs/transport-131.md): The first moment of a flood can evict an honest reader, and get it refused

@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// The peer fills up whenever it is seated, and has room again once it has released the seat's bytes.
+func TestAPeerThatIsSmallerThanASeatIsNotSeatedAgainAndAgain(t *testing.T) {
+	if knownbug.Open(t, "stewards-467", "the peer has taken and dropped a seat") {
+		return
+	}
+	const rounds = 8
+	n, seatings := newNetwork(t, 7), 0
+	small := n.join("", 16e6)
+	report := func(full bool) {
+		known, _ := n.Peer(small.id)
+		n.send(small.identity, &record.Enrol{Previous: known.Enrolment, VotingKey: known.VotingKey, Addrs: known.Addrs, CapacityBytes: small.capacity, Full: full})
+	}
+	for range rounds {
+		if n.run(2 * time.Minute); len(n.Seats(small.id)) > 0 {
+			seatings++
+			report(true)
+			n.until(10*time.Minute, "the full peer has no seat", func() bool { return len(n.Seats(small.id)) == 0 })
+			report(false)
+		}
+	}
+	if seatings > rounds/2 {
+		t.Errorf("the peer has taken and dropped a seat in %d rounds of %d", seatings, rounds)
+	}
+}
+
+func TestAnExpiredInvitationStaysExpiredWhenClocksAreSetBack(t *testing.T) {
+	if knownbug.Open(t, "stewards-483", "the expired invitation gives <nil>") {
+		return
+	}
+	n, owner := newNetwork(t, 7), prooftest.Secret("late owner")
+	token := n.invite(record.Offer{For: record.ForCollections, Uses: 1, Expires: n.now.Add(proof.Duration(time.Minute))})
+	register := func() error { return n.try(n.sign(owner, &record.Register{Admission: token.Admit(owner.Key())})) }
+	n.run(2 * time.Minute)
+	n.setClocks(n.stewards, 0)
+	if err := register(); !errors.Is(err, record.ErrInvitation) {
+		t.Fatalf("while the clocks are right: %v", err)
+	}
+	n.setClocks(n.stewards[:3], -24*time.Hour)
+	if err := register(); !errors.Is(err, record.ErrInvitation) {
+		t.Errorf("with three clocks set back, the expired invitation gives %v", err)
+	}
+}
+
+// Members end only the losses that they have in their books, or of which they are reminded.
+func TestAnAllegationCanEndAfterItsPeerHasLeft(t *testing.T) {
+	if knownbug.Open(t, "verdict-489", "the allegation is open, and no member is asked about it") {
+		return
+	}
+	n, lost := newNetwork(t, 12), loss(1)
+	leaver := n.members(n.first())[0]
+	if err := n.tell([]*node{leaver}, lost); err != nil {
+		t.Fatal(err)
+	}
+	n.leave(leaver)
+	n.until(10*time.Minute, "it has left", func() bool { return len(n.Seats(leaver.id)) == 0 })
+	n.run(time.Hour)
+	asked := slices.ContainsFunc(n.members(n.first()), func(p *node) bool { return len(n.LossesFor(p.id, 10)) > 0 })
+	if filed := n.cases.find(lost.Subject()); filed != nil && !filed.Resolved && !asked {
+		t.Error("the allegation is open, and no member is asked about it")
+	}
+}

@@ -1,0 +1,55 @@
+package steward_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// The cancellation signs no epoch, so no peer can give the backups away.
+func TestACancelledInvitationStaysCancelledWhenStewardsAreRestored(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-472", "the cancelled invitation has admitted a collection") {
+		return
+	}
+	for name, restored := range map[string]int{"all are restored": 4, "the only one that is not is excused": 3} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			first, owner := n.stewards[0], proof.NewSecret()
+			n.start(n.stewards...)
+			n.register(first)
+			restore := n.backUpAll(n.stewards)
+			token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
+			n.commit(first, n.inviter, &record.Cancel{Invitation: token.Hash(n.genesis.Network)})
+			n.stopAll()
+			if restore(n.stewards[:restored]...); restored < len(n.stewards) {
+				n.doWithout(n.stewards[restored])
+			}
+			n.start(n.stewards[:restored]...)
+			if n.submit(first, owner, &record.Register{Admission: token.Admit(owner.Key())}) == nil {
+				t.Error("the cancelled invitation has admitted a collection")
+			}
+		})
+	}
+}
+
+func TestABackupIsGivenAwayThoughAllStewardsHaveLostTheirMarks(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-475", "a backup is told of mark") {
+		return
+	}
+	n := newNetwork(t)
+	p := n.goneAtLastMark()
+	n.stopAll()
+	for _, d := range n.stewards {
+		n.must(errors.Join(os.RemoveAll(filepath.Join(d.config.Dir, "marks")), os.RemoveAll(filepath.Join(d.config.Dir, "marks.log"))))
+	}
+	n.start(n.stewards...)
+	n.must(n.givesAway(n.stewards[0], p))
+}

@@ -1,0 +1,15 @@
+# writes-465: Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
+
+Status: open. Listed as `leads/8`.
+
+**Found by.** An independent test of earlier leads, on the real programs.
+
+**How it showed.** A write of one byte took 182 s at 1 Mbit/s. That breaks P20, though the answer is right.
+
+**Cause.** All seven promises carry the pending bytes, in each of three rounds.
+
+**Fix.** None has been tried. Promises could leave the bytes out, to be fetched once.
+
+**Cost.** None.
+
+**Test.** `TestAnUnfinishedWriteIsFetchedAboutOnce` in `internal/protocol/quorum`.
