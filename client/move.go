@@ -45,16 +45,17 @@ type MoveOptions struct {
 	// an order to prune it. Set it once you have looked at the revisions. See journal/bugs/archive-214.md.
 	PublishUnsure bool // move a block though too few members of its cohort vouch for their lists
 	// AcceptGap moves what is left of a cohort that has lost terms. The gain was not measured. It is off because a stale revision
-	// then becomes fresh in the new network. Set it once every old peer that can be started is running. See
-	// journal/bugs/archive-3.md.
+	// then becomes fresh in the new network. Set it once every old peer that can be started has had an hour to offer what it has. See
+	// journal/bugs/archive-3.md and journal/bugs/archive-326.md.
 	AcceptGap bool // move a block though lost terms may have held something newer
 	// AcceptHandover moves a block whose cohort cannot show that its last handover ended. The gain was not measured.
 	// It is off because former members may have a later write or an order to prune. Set it once every old peer that can be started
 	// has had an hour to offer what it has. See journal/bugs/archive-210.md.
 	AcceptHandover bool // take the lists of such a cohort to be whole
-	// AcceptRestarts moves a block though members of its cohort have restarted without the stewards, and another is missing. The gain was
-	// not measured. It is off because those may be restored backups, and the missing one may have later writes. Set it if no old peer
-	// was restored. See journal/bugs/archive-321.md.
+	// AcceptRestarts moves a block though members of its cohort have restarted without the stewards. The gain was
+	// not measured. It is off because those may be restored backups, or may have been replaced while they were off, and other peers may
+	// have later writes. Set it if no old peer was restored, and the old genesis has a running seed that served until the stewards stopped.
+	// See journal/bugs/archive-321.md and journal/bugs/archive-325.md.
 	AcceptRestarts bool // take the lists of such members to be whole
 	// AcceptUnanchored moves blocks that would otherwise be left behind. The gain was not measured. It is off because a revision
 	// that may be forged then becomes anchored, and signed by the owner. Set it if the revisions that the move names are yours. See
@@ -81,7 +82,7 @@ func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (w
 }
 
 // MoveWith writes one block of another network's [Salvage] to this client's collection, under the same name and with
-// its revisions in the same order. It returns how many it wrote, and leaves out those that an earlier move did.
+// its revisions in the same order. It returns how many it wrote, and leaves out those that an earlier move did, if it can read them back.
 // It succeeds only if every revision that may have been saved is there, and the newest of them came last.
 //
 // A block that has been given other content meanwhile is left with that content, and ErrConflict. A revision whose bytes nobody
@@ -115,7 +116,7 @@ const moveAttempts = 4
 // A write's conflict may be with one that an earlier move left unfinished. Only the log can tell.
 func (m *move) attempt(ctx context.Context) (again bool, err error) {
 	done, err := m.resume(ctx)
-	if err != nil && !errors.Is(err, ErrConflict) {
+	if err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, errCopyLost) {
 		return false, err
 	}
 	// Only a move that goes on, and ends on a listed revision, brings the owner's content back by itself.
@@ -143,7 +144,7 @@ func (o MoveOptions) check(history []*Remnant) (err error) {
 	}
 	for _, r := range history {
 		if r.Verdict() != proof.Anchored && !o.AcceptUnanchored {
-			err = errors.Join(err, fmt.Errorf("%w: revision %v is unanchored", ErrRefused, r.Revision()))
+			err = errors.Join(err, fmt.Errorf("%w: revision %v is %v", ErrRefused, r.Revision(), r.Verdict()))
 		}
 	}
 	return err
@@ -191,6 +192,7 @@ type move struct {
 
 	history   []*Remnant
 	moved     []proof.Revision // where each of those is in the new network, or zero
+	lost      map[int]bool     // which of them the new network no longer keeps the bytes of
 	sum       tally            // of those, and of the ones that have been moved and pruned
 	top       int              // the last of them that is there, or -1
 	topMarked int              // the last of them that is there by more than its content, or -1
@@ -212,10 +214,10 @@ type oldCopy struct {
 
 // resume finds out what earlier moves have written. It reports whether they wrote it all, and the owner has gone on from there.
 func (m *move) resume(ctx context.Context) (done bool, err error) {
-	ctx, cancel := WithTimeout(ctx, m.Timeout)
+	listing, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
 	m.moved, m.taken = make([]proof.Revision, len(m.history)), make(map[proof.WriteID]bool)
-	log, err := m.logHere(ctx)
+	log, err := m.logHere(listing)
 	switch {
 	case errors.Is(err, ErrAbsent):
 		return false, nil
@@ -245,6 +247,9 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	}
 	m.ownBuried = m.own != nil && !isOrder(m.own) && !sameContent(m.own.Proof, log[0].Proof)
 	foreign = foreign || m.own != nil && m.unsure()
+	if err := m.readBack(ctx, !foreign && !untraced); err != nil {
+		return false, err
+	}
 	// Equal content does not show that the newest was there before the owner went on: it may have been an earlier revision's.
 	last := newestSaved(m.history)
 	unfinished := m.buried || foreign && m.topMarked < last && !m.history[last].Unsaved
@@ -266,12 +271,37 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 		return foreign, nil
 	}
 	// The last move may have been stopped before its write was saved.
+	ctx, cancel = WithTimeout(ctx, m.Timeout)
+	defer cancel()
 	newest, err := m.to.Get(ctx, m.name, GetOptions{NoBytes: true, Strict: fresh})
 	if errors.Is(err, ErrAbsent) { // a tombstone, which the cohort has confirmed
 		return false, nil
 	}
 	m.buried = err == nil && !newest.Kept
 	return false, err
+}
+
+var errCopyLost = fmt.Errorf("%w: this network cannot show that it keeps the bytes of a revision that was moved", ErrRefused)
+
+// readBack reads what earlier moves have written, since a proof in the log may have outlived its bytes.
+// A copy that is not kept is owed again if the move may write the block, and is an error otherwise.
+func (m *move) readBack(ctx context.Context, mayWrite bool) (lost error) {
+	m.lost = make(map[int]bool)
+	for i, r := range m.history {
+		if m.moved[i].IsZero() || r.Unsaved || r.Proof().Proposal.Size == 0 {
+			continue
+		}
+		bounded, cancel := WithTimeout(ctx, m.Timeout)
+		b, err := m.to.Get(bounded, m.name, GetOptions{Revision: m.moved[i]})
+		if cancel(); err != nil && !errors.Is(err, ErrRefused) {
+			return err
+		}
+		if m.lost[i] = err != nil || !b.Kept; m.lost[i] && !mayWrite {
+			lost = errors.Join(lost, fmt.Errorf("%w: it is revision %v here, and the block has been changed since; "+
+				"get revision %v from the old network, and put it again", errCopyLost, m.moved[i], r.Revision()))
+		}
+	}
+	return lost
 }
 
 // logHere lists the block in the new network, and notes whether it has a gap there.
@@ -339,7 +369,10 @@ func (m *move) skipPruned(log []*Block) bool {
 }
 
 // owes reports whether the i'th revision may have been saved, and has yet to be moved.
-func (m *move) owes(i int) bool { return m.moved[i].IsZero() && !m.history[i].Unsaved }
+func (m *move) owes(i int) bool { return m.lacks(i) && !m.history[i].Unsaved }
+
+// lacks reports whether the new network has no whole copy of the i'th revision.
+func (m *move) lacks(i int) bool { return m.moved[i].IsZero() || m.lost[i] }
 
 // noteCopy takes the next revision of the new network's log, which a move has written.
 func (m *move) noteCopy(b oldCopy) {
@@ -410,7 +443,7 @@ func (m *move) comesLate(i int) bool { return i < m.top || m.isBelowUnlisted(i) 
 // run writes the revisions that are lacking, and sees to it that the block ends on the newest that could be had.
 func (m *move) run(ctx context.Context) (missing error) {
 	for i := range m.history {
-		if !m.moved[i].IsZero() {
+		if !m.lacks(i) {
 			continue
 		}
 		if m.unsure() && m.comesLate(i) {

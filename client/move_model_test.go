@@ -831,3 +831,37 @@ func TestTheOwnersPutIsPutBackThoughTheNewCohortOnceHadAGap(t *testing.T) {
 	_, now := r.log(r.atNext)
 	r.require(mended && now[len(now)-1] == "good", "the block has %q, and the error is %v", now, err)
 }
+
+func TestAMoveDoesNotCountACopyWhoseBytesTheNewNetworkHasLost(t *testing.T) {
+	slow.Test(t)
+	n := startTwoNetworks(t)
+	for _, newest := range []string{"final", "the owner's"} {
+		r := n.newRemoval(t)
+		r.writeOld("draft", "final")
+		_, err := r.move(mishap{})
+		r.require(err == nil, "move: %v", err)
+		if newest != "final" {
+			r.writeOwn(newest)
+		}
+		log, before := r.log(r.atNext)
+		lost := func(revision proof.Revision) bool {
+			i := slices.IndexFunc(log, func(b *client.Block) bool { return b.Revision == revision })
+			return i >= 0 && before[i] == "draft"
+		}
+		var drops atomic.Pointer[func(wire.Message) bool]
+		drops.Store(new(func(request wire.Message) bool {
+			query, ok := request.(*wire.Query)
+			return ok && lost(query.Revision)
+		}))
+		to := dialCensored(r.next, &drops)
+		_, err = to.Client(r.next.Owner, nil).Move(t.Context(), r.from, r.history())
+		to.Close()
+		_, now := r.log(r.atNext)
+		r.require(now[len(now)-1] == newest, "the new network has %q", now)
+		if newest == "final" {
+			r.require(err == nil && slices.Contains(now[len(before):], "draft"), "the move gives %v, and leaves %q", err, now)
+		} else {
+			r.require(errors.Is(err, client.ErrRefused), "the move cannot write the draft again, and gives %v", err)
+		}
+	}
+}

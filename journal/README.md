@@ -61,6 +61,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
+- [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
 - [reads-461](bugs/reads-461.md): On a line of 1 or 2 Mbit/s, `ls --blocks` leaves out many names, and exits with 9
 - [reads-462](bugs/reads-462.md): With a round trip of 1.2 s or more, reads are unconfirmed, or are refused as if nobody answered
@@ -213,5 +214,12 @@ These were fixed after `df229703`:
 - [archive-320](bugs/archive-320.md): `move` exited with 0 while the old network still took writes
 - [archive-321](bugs/archive-321.md): `move` exited with 0 on the word of restored peers
 - [archive-322](bugs/archive-322.md): `move` missed a gap that opened between a block's log and its write
+- [archive-324](bugs/archive-324.md): `move` counted copies whose bytes the new network had lost
+- [archive-325](bugs/archive-325.md): `move` took restarted members of a written-off term for the newest
+- [archive-326](bugs/archive-326.md): `move --accept-gap` left behind what peers that had just started held
+- [archive-327](bugs/archive-327.md): `move` called sound revisions unanchored
+- [archive-328](bugs/archive-328.md): `move` exited with 0 beside a minority of running stewards
+- [outside-329](bugs/outside-329.md): Resuming `up` lifted a quota, and failed on a full disk
+- [outside-330](bugs/outside-330.md): `up` never resumed once a steward's folder was lost
 - [outside-323](bugs/outside-323.md): A copy of `up`'s folder wrote to the original network
 - [outside-403](bugs/outside-403.md): The dashboard's test fails for what Chromium's own pages log

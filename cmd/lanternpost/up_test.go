@@ -137,3 +137,13 @@ func TestOldProofsHoldAfterAStewardIsAdded(t *testing.T) {
 	newcomer.run("register", owner.run("invite", "collection", "--quota", "10GB"))
 	newcomer.run("verify", old)
 }
+
+func TestUpResumesThoughAStewardHasLostItsFolder(t *testing.T) {
+	n := ownNetwork(t, "--peers", "4")
+	n.owner(t).put("deed", "before")
+	check(t, n.stop())
+	check(t, os.RemoveAll(filepath.Join(n.dir, "steward-2")))
+	n.resume(t)
+	n.stranger(t).reads("deed", "before", "--strict")
+	n.owner(t).put("deed", "after")
+}

@@ -53,7 +53,7 @@ func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
 	owner.exits(badInput, move...)
 
 	// Nothing shows that the peers were only restarted. Had they been restored, the two that are gone might have had more.
-	if r := moved.exits(refused, move...); !strings.Contains(r.stderr, "--accept-restarts") {
+	if r := moved.exits(refused, "move", "--from", old.Genesis, "--proofs", t.TempDir()); !strings.Contains(r.stderr, "--accept-restarts") {
 		t.Errorf("the move gives %v", r)
 	}
 	move = append(move, "--accept-restarts")
@@ -322,6 +322,13 @@ func TestAMoveKeepsTheGapOfAPrunedSupplement(t *testing.T) {
 	owner.exits(done, "prune", supplement, "--keep-from", log[0].Revision)
 	old.kill(old.withRole("steward")...)
 	untilMoved(t, moved, append(move, "--accept-handover"))
+	old.start(old.withRole("steward")...)
+	eventually(t, "the old network takes writes again", func() error {
+		if r := lanternpost(old.Home, nil, "put", "trial", "-"); r.code != done {
+			return errors.New(r.String())
+		}
+		return nil
+	})
 	for _, s := range []script{owner, moved} {
 		if r := s.exits(done, "ls"); !strings.Contains(r.stderr, "gap") {
 			t.Errorf("in %s the list gives %v", s.home, r)

@@ -247,3 +247,21 @@ func TestUpResumesAReleasedNetworkAndRaisesIt(t *testing.T) {
 		t.Errorf("the upgrade led to %+v", f)
 	}
 }
+
+// The collection of a released network has no quota until the stewards set one.
+func TestUpResumesWithASpentQuotaAndDoesNotLiftIt(t *testing.T) {
+	n := unpackReleased(t)
+	n.awaitTurn()
+	n.launch()
+	n.vote(func() {}, "set-quota", n.Collection, "1MB")
+	binds := func() error {
+		if r := lanternpost(n.Home, make([]byte, 1<<20), "put", "large", "-"); r.code != badInput || !strings.Contains(r.stderr, "quota") {
+			return fmt.Errorf("%v", r)
+		}
+		return nil
+	}
+	eventually(t, "the quota binds", binds)
+	n.stop()
+	n.launch()
+	eventually(t, "the quota still binds", binds)
+}

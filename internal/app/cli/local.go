@@ -11,6 +11,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -33,6 +34,11 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 		args := []string{string(node.Role), "--home", node.Dir, "--genesis", n.GenesisPath(), "--listen", node.Listen}
 		if node.Role == localnet.Steward {
 			args = append(args, "--consensus", node.Consensus)
+			for _, lost := range n.LostStewards {
+				if lost != node {
+					args = append(args, "--without", lost.ID.String())
+				}
+			}
 		} else {
 			args = append(args, "--invitation", invitation(n, record.Offer{For: record.ForPeers}))
 		}
@@ -53,16 +59,20 @@ func invitation(n *localnet.Network, offer record.Offer) string {
 	return record.Invite(n.Genesis.Network, n.Owner, proof.NewSecret(), offer).String()
 }
 
-// awaitWrites registers the network's collection, and returns once every cohort has saved a block in it.
+// errNoRoom reports a network that runs, but whose disk is full or whose quota is spent.
+var errNoRoom = errors.New("the network has no room for writes")
+
+// awaitWrites registers the network's collection if it is new, and returns once every cohort has saved a block in it.
 func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	token := invitation(n, record.Offer{For: record.ForCollections, QuotaBytes: localQuotaBytes})
 	register := func(ctx context.Context) error {
-		if err := c.Network().Register(ctx, n.Owner, token); !errors.Is(err, client.ErrConflict) {
+		// To register again would lift a quota that the stewards have set.
+		if _, err := c.Network().Writers(ctx, n.Owner.Key()); !errors.Is(err, client.ErrAbsent) {
 			return err
 		}
-		return nil // it has a larger quota already, or none
+		return c.Network().Register(ctx, n.Owner, token)
 	}
 	if err := insist(ctx, register); err != nil {
 		return err
@@ -75,11 +85,15 @@ func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) err
 			continue
 		}
 		var b *client.Block
+		var noRoom error
 		err := insist(ctx, func(ctx context.Context) (err error) {
 			b, err = c.Put(ctx, name, nil, client.PutOptions{})
+			if errors.Is(err, client.ErrForbidden) && (errors.Is(err, wire.ErrFull) || errors.Is(err, wire.ErrQuota)) {
+				noRoom, err = fmt.Errorf("%w: %w", errNoRoom, err), nil
+			}
 			return err
 		})
-		if err != nil {
+		if err := errors.Join(err, noRoom); err != nil {
 			return err
 		}
 		prefix := b.Proof.Charter.Prefix

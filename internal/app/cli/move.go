@@ -35,9 +35,9 @@ type moveCommand struct {
 	// not moved. Give it after an upgrade if status was ok when the stewards stopped, or once every old peer that can be started
 	// has had an hour to offer what it has. See journal/bugs/reads-7.md.
 	AcceptHandover   bool `help:"Move the blocks of cohorts that cannot show that their last handover ended, as after an upgrade. If one did not end, its former members may have later revisions, or orders to prune these."`
-	AcceptUnanchored bool `help:"Move blocks that have unanchored revisions. Those are then signed by you, and anchored in the new network."`
+	AcceptUnanchored bool `help:"Move blocks that have unanchored revisions, or ones that can no longer be dated. Those are then signed by you, and anchored in the new network."`
 	// AcceptRestarts sets that field of [client.MoveOptions], which says what it gains, why it is off and when to give it.
-	AcceptRestarts bool `help:"Take the word of old peers that have restarted without their stewards, though other members are missing. Give it only if none was restored from a backup, or the missing ones may have later revisions."`
+	AcceptRestarts bool `help:"Take the word of old peers that have restarted without their stewards. Give it only if none was restored from a backup, and --from has a running seed that served until the stewards stopped. Otherwise other peers may have later revisions."`
 }
 
 func (cmd *moveCommand) Run(ctx context.Context, g *globals) error {
@@ -62,7 +62,7 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 		if c.Network().Genesis().Network == genesis.Network {
 			return badInput("this home belongs to the old network; copy its identity.key to a new home, and register that in the new network")
 		}
-		salvage, err := old.Salvage(ctx, c.Collection())
+		salvage, err := cmd.list(ctx, genesis.Timing, func() (*client.Salvage, error) { return old.Salvage(ctx, c.Collection()) })
 		if err != nil {
 			return err
 		}
@@ -100,6 +100,21 @@ func (cmd *moveCommand) run(ctx context.Context, g *globals) error {
 		}
 		return g.print(result, "all %d blocks are in the new network; %d revisions were written just now", len(salvage.Blocks), moved.written)
 	})
+}
+
+// list returns the salvage that is to be moved. Before a gap is accepted, it gives the holders of the lost terms time to offer
+// what they have. Nothing names them, so they cannot be asked, and with no term open they offer only after a handover's time.
+func (cmd *moveCommand) list(ctx context.Context, timing proof.Timing, salvage func() (*client.Salvage, error)) (*client.Salvage, error) {
+	first, err := salvage()
+	if err != nil || !cmd.AcceptGap || len(first.Gaps) == 0 {
+		return first, err
+	}
+	wait := (timing.Handover + 2*timing.Reconcile).Std() // they take one round to notice their copies, and one to offer them
+	warn("waiting %v before the gap is accepted, so that old peers which have just started can offer what they have", wait)
+	if err := pause(ctx, wait); err != nil {
+		return nil, err
+	}
+	return salvage()
 }
 
 // confirm lists the old network again, since it may have had its stewards back for a while during the move.
@@ -185,7 +200,10 @@ func warnOfSalvage(salvage *client.Salvage) (unanchored int64) {
 			if r.Unsaved {
 				warn("revision %v of %.80q is proven, but was never saved; it is moved only if somebody serves its bytes", r.Revision(), r.Proof().Proposal.Name)
 			}
-			if r.Verdict() != proof.Anchored {
+			if r.Verdict() == proof.Undated {
+				unanchored++
+				warn("revision %v of %.80q has no stamp, and too few old members remember whether it could still get one", r.Revision(), r.Proof().Proposal.Name)
+			} else if r.Verdict() != proof.Anchored {
 				unanchored++
 				warn("revision %v of %.80q is unanchored in the old network: nothing shows when it was made", r.Revision(), r.Proof().Proposal.Name)
 			}
@@ -227,8 +245,8 @@ func (cmd *moveCommand) judge(salvage *client.Salvage, failed, unanchored int64)
 	}
 	unsure, handovers, restarts := countDoubts(salvage)
 	if restarts > 0 && !cmd.AcceptRestarts {
-		reasons = append(reasons, fmt.Sprintf("in %d old cohorts some members are missing, and others have restarted without the stewards, so they may be restored backups; "+
-			"start the missing ones, or give --accept-restarts if they are gone for good and no peer was restored", restarts))
+		reasons = append(reasons, fmt.Sprintf("in %d old cohorts members have restarted without the stewards, so they may be restored backups, or have been replaced while they were off; "+
+			"start every old peer that you can, use reseed to give --from a seed that served until the stewards stopped, and then give --accept-restarts if no peer was restored", restarts))
 	}
 	if unsure > 0 {
 		reasons = append(reasons, fmt.Sprintf("too few members of %d old cohorts vouched for their lists, so there may be more; run this again when they are back", unsure))
@@ -240,7 +258,7 @@ func (cmd *moveCommand) judge(salvage *client.Salvage, failed, unanchored int64)
 		reasons = append(reasons, fmt.Sprintf("%d old cohorts cannot show that their last handover ended; start every old peer that you can, read \"Upgrading\" in the operator's guide, and then give --accept-handover", handovers))
 	}
 	if unanchored > 0 && !cmd.AcceptUnanchored {
-		reasons = append(reasons, fmt.Sprintf("%d revisions are unanchored; if they are yours, give --accept-unanchored", unanchored))
+		reasons = append(reasons, fmt.Sprintf("%d revisions are not shown to be anchored; if they are yours, give --accept-unanchored", unanchored))
 	}
 	err := client.ErrRefused
 	if len(salvage.Gaps) > 0 && !cmd.AcceptGap {

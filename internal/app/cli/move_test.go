@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
@@ -51,4 +53,20 @@ func TestAMoveFindsTheBlocksThatAnEarlierRunBegan(t *testing.T) {
 			t.Errorf("got %q, and the error %v; want %q", got, err, want)
 		}
 	}
+}
+
+func TestAGapIsAcceptedOnlyAfterItsHoldersHaveHadTimeToOffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		timing, began := proof.PublicTiming(), time.Now()
+		salvage, err := (&moveCommand{AcceptGap: true}).list(t.Context(), timing, func() (*client.Salvage, error) {
+			s := &client.Salvage{Gaps: make([]survey.Doubt, 1)}
+			if time.Since(began) > (timing.Handover + timing.Reconcile).Std() {
+				s.Blocks = make([][]*client.Remnant, 1)
+			}
+			return s, nil
+		})
+		if err != nil || len(salvage.Blocks) != 1 {
+			t.Errorf("what the holders were about to offer is left behind: %v", err)
+		}
+	})
 }

@@ -74,12 +74,17 @@ func (cmd *upCommand) serve(ctx context.Context, g *globals, n *localnet.Network
 	starting, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	warn("starting %d stewards and %d peers in %s", len(n.All(localnet.Steward)), len(n.All(localnet.Peer)), n.Dir)
+	for _, lost := range n.LostStewards {
+		warn("%s has lost its key, so the other stewards go on without %v; replace it before another is lost", lost.Name, lost.ID)
+	}
 	if err := startNodes(n, n.Nodes); err != nil {
 		return err
 	}
 	watch(ctx, n, localnet.Steward, n.Genesis.Stewards.Quorum(), giveUp)
 	watch(ctx, n, localnet.Peer, n.Genesis.Threshold, giveUp)
-	if err := awaitWrites(starting, n, c); err != nil {
+	if err := awaitWrites(starting, n, c); errors.Is(err, errNoRoom) {
+		warn("%v; it can still be read and pruned", err)
+	} else if err != nil {
 		return fmt.Errorf("the network did not start: %v; its logs are in %s", err, filepath.Dir(n.LogPath(n.Nodes[0])))
 	}
 

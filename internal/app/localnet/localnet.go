@@ -88,6 +88,8 @@ type Network struct {
 	Owner   proof.Secret // of Home: the inviter, and the first collection's owner
 	Nodes   []*Node      // stewards first
 
+	LostStewards []*Node // those of Nodes whose folders no longer have their keys
+
 	ports ports.Pool
 	lock  io.Closer // on the folder
 	claim io.Closer // on the network's id; nil until that is known
@@ -194,6 +196,9 @@ func (n *Network) resume() (err error) {
 	for _, node := range n.Nodes {
 		node.Dir = filepath.Join(n.Dir, node.Name)
 		if node.Role != Peer {
+			if node.hasLostKey() {
+				n.LostStewards = append(n.LostStewards, node)
+			}
 			continue
 		}
 		// A peer whose folder is gone comes back as a new one. A damaged one will say so itself.
@@ -230,6 +235,15 @@ func (n *Network) add(role Role) (*Node, error) {
 	node.ID = secret.Key()
 	n.Nodes = append(n.Nodes, node)
 	return node, n.take(node.addrs())
+}
+
+// hasLostKey reports whether the node's folder has been emptied, or has another key. A folder that is merely damaged may yet be mended.
+func (node *Node) hasLostKey() bool {
+	if home.IsNew(node.Dir) {
+		return true
+	}
+	secret, err := home.Identity(node.Dir)
+	return err == nil && secret.Key() != node.ID
 }
 
 func (node *Node) addrs() []*string {

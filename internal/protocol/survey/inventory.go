@@ -140,7 +140,7 @@ func (inv *inventory) worthWaitingFor(ch *proof.Charter) bool {
 			mayBeReady++
 		}
 	}
-	if allMayFinish && inv.mayRestOnBackups(ch) {
+	if allMayFinish && inv.mayBeOutdated(ch) {
 		return true
 	}
 	return !inv.accountedFor(ch) && (!inv.hasKeepers(ch) || mayBeReady > inv.verifier.Genesis().Faults())
@@ -252,16 +252,15 @@ func (inv *inventory) hasKeepers(ch *proof.Charter) bool {
 	return keepers >= inv.verifier.Genesis().Threshold
 }
 
-// mayRestOnBackups reports whether a member that has not listed what it has may be the only one to have a saved write,
-// because the others have been restored. Only the stewards can tell a backup from a store that was merely restarted.
-func (inv *inventory) mayRestOnBackups(ch *proof.Charter) bool {
-	judged, finished := 0, 0
+// mayBeOutdated reports whether those who have listed what they have may all lack a saved write, because they have been restored,
+// or because their term was written off while they were down. Only the stewards can tell either from a mere restart.
+func (inv *inventory) mayBeOutdated(ch *proof.Charter) bool {
+	judged := 0
 	for _, member := range ch.Members {
-		l := inv.listers[member.ID]
-		kept, _ := l.vouches(ch, member)
-		judged, finished = judged+count(kept && inv.roll.judged[member.ID]), finished+count(l.finished)
+		kept, _ := inv.listers[member.ID].vouches(ch, member)
+		judged += count(kept && inv.roll.judged[member.ID])
 	}
-	return judged < inv.verifier.Genesis().Threshold && finished < len(ch.Members)
+	return judged < inv.verifier.Genesis().Threshold
 }
 
 // count returns how many members vouch for what they were given in a term, and how many for what came before it too.
@@ -296,7 +295,7 @@ func (r *Remnant) shownBy(peer proof.Key) bool {
 
 // doubt returns nil if a cohort's members can have nothing that was saved and is not listed. Otherwise it says which of them fall short.
 func (inv *inventory) doubt(ch *proof.Charter) *Doubt {
-	accounted, restarts := inv.accountedFor(ch), inv.mayRestOnBackups(ch)
+	accounted, restarts := inv.accountedFor(ch), inv.mayBeOutdated(ch)
 	if accounted && !restarts {
 		return nil
 	}
@@ -311,7 +310,7 @@ func (inv *inventory) doubt(ch *proof.Charter) *Doubt {
 		case !kept:
 			faults = append(faults, member.ID.Short()+" has lost records, or is in another term")
 		case restarts && !inv.roll.judged[member.ID]:
-			faults = append(faults, member.ID.Short()+" cannot show that it is not a restored backup")
+			faults = append(faults, member.ID.Short()+" cannot show that it was neither restored nor replaced while it was off")
 		case !ready:
 			faults = append(faults, member.ID.Short()+" cannot show that it finished its handover")
 		}

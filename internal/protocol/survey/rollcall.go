@@ -18,7 +18,7 @@ type rollCall struct {
 	threshold int
 	routes    []*quorum.Route
 
-	governed bool                       // enough stewards answer to grant leases
+	governed bool                       // a steward answers, so others may be running out of reach, or be about to return
 	shut     map[proof.Prefix]seats.Set // the members who say that they take no writes
 	judged   map[proof.Key]bool         // the peers whose stores the stewards have judged since they started
 }
@@ -36,12 +36,12 @@ func (s Surveyor) callRoll(link rpc.Link, routes []*quorum.Route) *rollCall {
 // askAll also reports whether any member says that it holds a lease.
 func (s Surveyor) askAll(link rpc.Link, routes []*quorum.Route) (c *rollCall, leased bool) {
 	c = &rollCall{threshold: s.Verifier.Genesis().Threshold, routes: routes, shut: make(map[proof.Prefix]seats.Set), judged: make(map[proof.Key]bool)}
-	p, council, running := poller{link: link}, s.Verifier.Council(), 0
-	for _, steward := range council {
+	p := poller{link: link}
+	for _, steward := range s.Verifier.Council() {
 		p.ask(steward.Contact, new(wire.AskWaiting), shortLimit, func(a rpc.Answer) {
 			_, err := rpc.As[*wire.Waiting](a)
 			_, refuses := errors.AsType[*wire.Failure](err)
-			running += count(err == nil || refuses)
+			c.governed = c.governed || err == nil || refuses
 		})
 	}
 	for _, member := range members(routes, nil) {
@@ -65,7 +65,6 @@ func (s Surveyor) askAll(link rpc.Link, routes []*quorum.Route) (c *rollCall, le
 		}
 	}
 	p.run(p.idle)
-	c.governed = running >= council.Quorum()
 	return c, leased
 }
 

@@ -33,12 +33,13 @@ type Doubt struct {
 	Reason error
 	// Handover says that t members have listed all that they were given, and cannot show that their last handover ended.
 	Handover bool
-	// Restarts says that t members have listed all that they have, but too few of them are known not to be restored backups, and
-	// another member has not listed what it has. If Handover or Restarts is set, there is no doubt but those that they name.
+	// Restarts says that t members have listed all that they have, but too few of them are known to have been neither restored
+	// nor replaced while they were off. If Handover or Restarts is set, there is no doubt but those that they name.
 	Restarts bool
 }
 
 // A Remnant is a proven revision, and the peers that have shown it.
+// It is undated only if too few members could say whether its term had been closed.
 type Remnant struct {
 	proof.Verified
 	Gap bool // its cohort has lost terms, which may have held a later write or an order to prune
@@ -80,6 +81,9 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 		}
 	}
 	salvage.Blocks = histories(inv.found, routes)
+	if s.date(link, salvage.Blocks); link.Err() != nil {
+		return nil, link.Err()
+	}
 	for _, history := range salvage.Blocks {
 		var unsure *Doubt
 		if i := slices.IndexFunc(salvage.Unsure, func(d Doubt) bool { return d.Cohort.Contains(history[0].Ref().Block) }); i >= 0 {
@@ -182,8 +186,6 @@ func histories(found map[proof.Ref]*Remnant, routes []*quorum.Route) (blocks [][
 		}
 		if r.cohort = routeTo(r.Ref().Block, routes); r.cohort != nil {
 			r.Gap = r.cohort.Charter.Gap != proof.Gap{}
-			// Nobody is left to say which terms were closed, so an undated proof passes only from one that cannot have been.
-			r.Verified = r.Under(cmp.Or(r.cohort.Charter.Gap.From, r.cohort.Charter.Term))
 		}
 		last, keepFrom := &blocks[len(blocks)-1], r.Proof().Proposal.KeepFrom
 		if !keepFrom.IsZero() {

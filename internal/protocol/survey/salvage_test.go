@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -44,7 +45,7 @@ func TestASalvageSaysIfMoreCanBeSavedOrItsListsMayBeBackups(t *testing.T) {
 		{members: "jjjjj--"},
 		{members: "jjjjjoo"},
 		{members: "eeeeeee"},
-		{members: "rrrrrrs"},
+		{members: "rrrrrrs", restarts: true}, // their term may have been written off
 		{members: "jjjjjjj", stewards: true, writable: true},
 		{members: "jjjjooo", writable: true},
 		{members: "lllllll", writable: true},
@@ -58,7 +59,7 @@ func TestASalvageSaysIfMoreCanBeSavedOrItsListsMayBeBackups(t *testing.T) {
 		var pages, queries [7]int
 		link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 			seat := ch.Seat(to.ID)
-			if seat < 0 && tc.stewards {
+			if to.ID == net.Genesis.Stewards[0].ID && tc.stewards {
 				return new(wire.Waiting), time.Millisecond
 			} else if seat < 0 || tc.members[seat] == '-' {
 				return nil, rpctest.Never
@@ -202,5 +203,75 @@ func TestACohortThatCannotShowItsHandoverIsToldApartAndNotWaitedFor(t *testing.T
 		if err != nil || len(salvage.Unsure) != 1 || salvage.Unsure[0].Handover == emptied {
 			t.Errorf("three have new stores (%v): %+v, %v", emptied, salvage, err)
 		}
+	}
+}
+
+// An unstamped revision is from the term before the present one. Each letter is a member,
+// who last heard that this term was open (o) or closed (c), or has restarted and does not know (r).
+func TestASalvageDatesARevisionByWhatTheMembersLastHeard(t *testing.T) {
+	for members, want := range map[string]proof.Verdict{"ooooorr": proof.Anchored, "oooorrr": proof.Undated, "cccccoo": proof.Unanchored} {
+		net := prooftest.New(5, 7)
+		net.Closes = true
+		cohort := net.Seat(proof.Prefix{})
+		saved, ch := cohort.Commit("atlas", 1, []byte("saved")), cohort.Charter
+		ch.Term = net.NextTerm()
+		ch.Anchor = net.Epoch(ch.Hash())[0]
+		route := &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
+		link := orphaned(net, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			switch request.(type) {
+			case *wire.Salvage:
+				return &wire.Salvaged{Proofs: []proof.Proof{*saved}}, time.Millisecond
+			case *wire.Query:
+				heard := map[byte]proof.Term{'o': cohort.Charter.Term, 'c': ch.Term}
+				return &wire.Head{Horizon: heard[members[ch.Seat(to.ID)]]}, time.Millisecond
+			}
+			return &wire.Located{Route: route}, time.Millisecond
+		})
+		s := survey.Surveyor{Verifier: net.Verifier(), Routes: quorum.NewClient(net.Verifier(), 8, nil)}
+		_, _ = s.Routes.Learn(route)
+		salvage, err := s.Salvage(link, net.Owner.Key())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := salvage.Blocks[0][0].Verdict(); got != want {
+			t.Errorf("with the members %s it is %v, want %v", members, got, want)
+		}
+	}
+}
+
+// Every member was cut off, without a restart, until its term had been written off and the stewards were lost.
+// Their answers are those of a cohort that has only lost its stewards.
+func TestASalvageDoubtsACohortThatWasCutOffUntilItWasReplaced(t *testing.T) {
+	if knownbug.Open(t, "archive-331", "the written-off term passes for the newest") {
+		return
+	}
+	net := prooftest.New(5, 7)
+	former, present := net.Seat(proof.Prefix{}).Charter, net.Seat(proof.Prefix{}).Charter
+	for i := range present.Members {
+		present.Members[i].ID = proof.Key{byte(i), 1}
+	}
+	present.Term = net.NextTerm()
+	present.Since, present.Gap = present.Term, proof.Gap{To: present.Term}
+	present.Anchor = net.Epoch(present.Hash())[0]
+	routeOf := func(ch proof.SignedCharter) *wire.Route {
+		return &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
+	}
+	link := orphaned(net, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		ch := former
+		if present.Seat(to.ID) >= 0 {
+			ch = present
+		}
+		switch request.(type) {
+		case *wire.Salvage:
+			return &wire.Salvaged{Store: ch.Members[ch.Seat(to.ID)].Store, Seats: []wire.SeatKept{{Term: ch.Term, Ready: true}}}, time.Millisecond
+		case *wire.Query:
+			return &wire.Head{Standing: wire.Standing{Term: ch.Term}}, time.Millisecond
+		}
+		return &wire.Located{Route: routeOf(ch)}, time.Millisecond
+	})
+	s := survey.Surveyor{Verifier: net.Verifier(), Routes: quorum.NewClient(net.Verifier(), 8, nil)}
+	_, _ = s.Routes.Learn(routeOf(former))
+	if salvage, err := s.Salvage(link, net.Owner.Key()); err == nil && salvage.Writable == nil && len(salvage.Unsure)+len(salvage.Gaps) == 0 {
+		t.Error("the written-off term passes for the newest")
 	}
 }
