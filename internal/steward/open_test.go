@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
@@ -52,4 +54,25 @@ func TestABackupIsGivenAwayThoughAllStewardsHaveLostTheirMarks(t *testing.T) {
 	}
 	n.start(n.stewards...)
 	n.must(n.givesAway(n.stewards[0], p))
+}
+
+func TestRestoredFoundersThatHearFromNobodyBeginNoSecondHistory(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-491", "a second history has begun") {
+		return
+	}
+	n := newNetwork(t)
+	founders := slices.Clone(n.stewards)
+	n.start(founders...)
+	restore := n.backUpAll(founders)
+	n.register(n.growToSeven()[0])
+	n.stopAll()
+	restore(founders...)
+	n.launch(founders...)
+	token, owner := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1}), proof.NewSecret()
+	for start := time.Now(); time.Since(start) < patience; time.Sleep(100 * time.Millisecond) {
+		if n.submit(founders[0], owner, &record.Register{Admission: token.Admit(owner.Key())}) == nil {
+			t.Fatal("a second history has begun")
+		}
+	}
 }
