@@ -14,7 +14,6 @@ var (
 	mark       = regexp.MustCompile(`knownbug\.Open(?:Timed)?\(t, "([^"]*)"`)
 	knownIssue = regexp.MustCompile(`(?m)^- \[?([a-z]+-\d+)\]?`)
 	testFunc   = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
-	promiseRow = regexp.MustCompile(`(?m)^\| P(\d+[a-z]?) \|.*\| (.+) \|$`)
 )
 
 func eachTestFile(t *testing.T, visit func(name, source string)) {
@@ -70,20 +69,33 @@ func TestEveryPromiseIsListedWithTestsThatExist(t *testing.T) {
 			declared[m[1]] = true
 		}
 	})
+	checkPromises(t, "P", 95, declared)
+	checkPromises(t, "N", 69, declared)
+}
+
+// untested has the only promises that may name no test.
+var untested = map[string]bool{"N2": true, "N9": true, "N11": true}
+
+// checkPromises checks the rows whose numbers follow one letter.
+func checkPromises(t *testing.T, letter string, want int, declared map[string]bool) {
+	promiseRow := regexp.MustCompile(`(?m)^\| ` + letter + `(\d+[a-z]?) \|.*\| (.+) \|$`)
 	rows := promiseRow.FindAllStringSubmatch(prose(t, "docs/promise-list.md"), -1)
-	if len(rows) != 95 {
-		t.Errorf("%d promises are listed, and none of the 95 may be dropped", len(rows))
+	if len(rows) != want {
+		t.Errorf("%d promises are listed under %s, and none of the %d may be dropped", len(rows), letter, want)
 	}
 	number := 0
 	for _, row := range rows {
 		if row[1] != strconv.Itoa(number)+"a" { // which follows the row whose number it shares
 			if number++; row[1] != strconv.Itoa(number) {
-				t.Errorf("row %d is P%s", number, row[1])
+				t.Errorf("row %d is %s%s", number, letter, row[1])
 			}
+		}
+		if row[2] == "none yet" && untested[letter+row[1]] {
+			continue
 		}
 		for name := range strings.SplitSeq(row[2], ", ") {
 			if !declared[strings.Trim(name, "`")] {
-				t.Errorf("P%s names %s, which is no test", row[1], name)
+				t.Errorf("%s%s names %s, which is no test", letter, row[1], name)
 			}
 		}
 	}
