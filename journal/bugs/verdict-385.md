@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** A seat counted as complete on its own word.
 
-**Fix.** It does not if its peer is evicted, or if more than f of the cohort have an open report of its omission. Members of the second kind count with the silent toward `damaged`. So that this can end, an auditor tries the accused again after a period of reconciling, and resolves its report after three passes.
+**Fix.** It does not if its peer is evicted, or if it is one of more than f members of whose omissions more than f others each have an open report. Members of the second kind count with the silent toward `damaged`. So that this can end, an auditor tries the accused again after a period of reconciling, and resolves its report after three passes.
 
-**Cost.** The verdict lags behind a member that serves again, by about a quarter of an hour with the public timings (calculated).
+**Cost.** The verdict lags behind three or more members that serve again, by about a quarter of an hour with the public timings (calculated). At first one accused member was enough, and `TestTwoLiarsStopNoKindOfRequest` then found the verdict `degraded` minutes after both liars had been pardoned. So one or two withholders count only once they are evicted.
 
 **Test.** `TestAMemberThatIsKnownToServeNothingIsNotTakenAtItsWord` in `internal/protocol/survey`, and `TestAnOmissionStaysOpenUntilTheMemberServesAgain` in `internal/protocol/repair`.

@@ -16,13 +16,22 @@ func (m *merger) noteOmission(reporter, accused proof.Key) {
 	m.accusers[accused] = append(m.accusers[accused], reporter)
 }
 
-// withholds reports whether more of a cohort's members than can be lying say that a peer does not serve what it should.
-func (m *merger) withholds(peer proof.Key, members []proof.Key) bool {
-	accusers := 0
-	for _, id := range members {
-		accusers += count(slices.Contains(m.accusers[peer], id))
+// withholders returns the members of a cohort of whom more than can be lying say that they do not serve what they should.
+//
+// It returns none while the cohort can bear them all. A report outlasts the fault by some rounds of audits, and the
+// stewards, who try an accused member at once, have by then evicted it or found that it serves.
+func (m *merger) withholders(members []proof.Key) []proof.Key {
+	accused := slices.DeleteFunc(slices.Clone(members), func(peer proof.Key) bool {
+		accusers := 0
+		for _, id := range members {
+			accusers += count(slices.Contains(m.accusers[peer], id))
+		}
+		return accusers <= m.faults
+	})
+	if len(accused) <= m.faults {
+		return nil
 	}
-	return accusers > m.faults
+	return accused
 }
 
 // isEvicted reports whether the ledger has evicted a peer. It keeps its seats until there is somebody to take them.

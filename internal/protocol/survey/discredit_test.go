@@ -30,7 +30,8 @@ func TestAMemberThatIsKnownToServeNothingIsNotTakenAtItsWord(t *testing.T) {
 	}{
 		"evicted":                           {ledger(record.EvictedByAudit), Degraded},
 		"pardoned":                          {ledger(record.EvictedByAudit, record.Pardoned), OK},
-		"accused by three members":          {accuse(1, 4, 7, false), Degraded},
+		"three are accused by three":        {accuse(3, 4, 7, false), Degraded},
+		"two are, and are not evicted":      {accuse(2, 4, 7, false), OK},
 		"accused by two, and two outsiders": {accuse(5, 5, 9, false), OK},
 		"cleared":                           {accuse(5, 0, 7, true), OK},
 		"five are accused":                  {accuse(5, 0, 7, false), Damaged},

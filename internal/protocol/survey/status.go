@@ -282,6 +282,7 @@ func (s *Status) tallyCohort(g *proof.Genesis, from *census, prefix proof.Prefix
 	var incomplete, writtenOff int // members who say so
 	// Stewards that are a block apart can between them list more members than there are seats.
 	members := from.seats[prefix]
+	withholders := from.findings.withholders(members)
 	for _, id := range members[:min(len(members), g.CohortSize)] {
 		r := from.byID[id]
 		if r.said == nil {
@@ -289,7 +290,7 @@ func (s *Status) tallyCohort(g *proof.Genesis, from *census, prefix proof.Prefix
 			continue
 		}
 		seat := seatIn(r.said, prefix)
-		evicted, withholds := from.findings.isEvicted(id), from.findings.withholds(id, members)
+		evicted, withholds := from.findings.isEvicted(id), slices.Contains(withholders, id)
 		c.Answered, c.Reported, c.Writable = c.Answered+1, c.Reported+count(r.reported), c.Writable+count(seat.Open && !r.said.Full && !evicted)
 		c.Evicted, c.Withholding = c.Evicted+count(evicted), c.Withholding+count(withholds)
 		if seat.Gap.From != 0 {
