@@ -131,7 +131,7 @@ func open(dir string, cacheBytes int, timeout time.Duration) (*Client, error) {
 	c.close = func() error {
 		var err error
 		if g := n.Genesis(); len(g.Successions) > len(genesis.Successions) {
-			err = home.SetGenesis(dir, g)
+			err = home.OpenSuccessions(dir, n.verifier).Save() // the home's seeds may be newer than ours
 		}
 		if pair := n.verifier.Equivocation(); pair != nil {
 			slog.Warn("the stewards have signed two different epochs of one number; run \"lanternpost findings\"", "epoch", pair[0].Number)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,7 @@ type seeds struct {
 // Reseed returns the network's genesis with other seeds: first some peers that answer now, and then
 // the seeds that it had, above all those with host names. Seeds are no part of a network's id, so the result is as good as the original.
 // However often it is called, it looks for peers only once in a heartbeat.
+// If no peer answers, it gives those that did the last time, or else fails with [ErrRefused].
 func (n *Network) Reseed(ctx context.Context) (*proof.Genesis, error) {
 	peers, err := n.explore(ctx)
 	if err != nil {
@@ -92,7 +94,12 @@ func (n *Network) explore(ctx context.Context) (_ []proof.Contact, err error) {
 			return nil, err
 		}
 	}
-	s.at, s.peers = time.Now(), n.quorum.HeardSince(began)
+	if heard := n.quorum.HeardSince(began); len(heard) > 0 {
+		s.peers = heard
+	} else if len(s.peers) == 0 {
+		return nil, fmt.Errorf("%w: no peer answered, so there are no seeds to give", ErrRefused)
+	}
+	s.at = time.Now()
 	if s.at.Sub(s.savedAt) >= savePeersEvery { // a program that runs for long may never get to Close
 		s.savedAt = s.at
 		n.saveRoutes()

@@ -190,6 +190,10 @@ These were fixed after `df229703`:
 - [archive-427](bugs/archive-427.md): A mirror misses a change that keeps the size, within one second
 - [archive-424](bugs/archive-424.md): A mirror lacked empty folders
 - [archive-430](bugs/archive-430.md): A mirror is stuck once a file has become a folder, or the reverse
+- [stewards-428](bugs/stewards-428.md): `reseed -o` took a change of stewards out of the file that it replaced
+- [stewards-429](bugs/stewards-429.md): `reseed` left a published genesis with no seeds
+- [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory
+- [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
 - [archive-311](bugs/archive-311.md): `--exclude` dropped files that it did not name, and published some that it did

@@ -135,7 +135,9 @@ func TestNoOutageMakesRcloneDeleteAFileFromAMirror(t *testing.T) {
 			}
 			requests = struck + 1
 			turn.Unlock()
-			eventually(t, "a sync succeeds again", func() error { return n.syncMirror(t, "after "+what, address, mirror, source, "--user-agent", "a mirror") })
+			eventually(t, "a sync succeeds again", func() error {
+				return n.syncMirror(t, "after "+what, address, mirror, source, "--user-agent", "a mirror")
+			})
 			proxy.Close()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -45,7 +46,12 @@ func (cmd *reseedCommand) Run(ctx context.Context, g *globals) (err error) {
 	if err != nil {
 		return err
 	}
-	genesis.Seeds = slices.Concat(given, genesis.Seeds)
+	path := cmp.Or(cmd.Output, home.GenesisPath(dir))
+	published, err := learnFrom(path, dir, genesis)
+	if err != nil {
+		return err
+	}
+	genesis.Seeds = slices.Concat(given, published, genesis.Seeds)
 	network, err := client.Dial(client.Config{Genesis: genesis, RouteCache: home.RoutesPath(dir)})
 	if err != nil {
 		return err
@@ -56,9 +62,8 @@ func (cmd *reseedCommand) Run(ctx context.Context, g *globals) (err error) {
 	if genesis, err = network.Reseed(ctx); err != nil {
 		return err
 	}
-	path := cmp.Or(cmd.Output, home.GenesisPath(dir))
-	if other := genesisAt(path); other != nil && other.Network != genesis.Network {
-		return badInput("%s is the genesis of another network, and is never replaced", path)
+	if _, err := learnFrom(path, dir, genesis); err != nil { // a node that runs may have added a change meanwhile
+		return err
 	}
 	if cmd.Output == "" {
 		err = home.SetGenesis(dir, genesis)
@@ -69,6 +74,27 @@ func (cmd *reseedCommand) Run(ctx context.Context, g *globals) (err error) {
 		return err
 	}
 	return g.print(map[string]any{"genesis": path, "seeds": len(genesis.Seeds)}, "wrote %s with %d seeds", path, len(genesis.Seeds))
+}
+
+// learnFrom teaches a home and its genesis the changes of stewards in a file that is about
+// to be replaced, and returns that file's seeds. It fails if the two contradict each other.
+func learnFrom(path, dir string, genesis *proof.Genesis) ([]proof.Contact, error) {
+	old := genesisAt(path)
+	if old == nil {
+		return nil, nil
+	} else if old.Network != genesis.Network {
+		return nil, badInput("%s is the genesis of another network, and is never replaced", path)
+	}
+	for _, changes := range []proof.Genesis{*genesis, *old} {
+		changes.Seeds = nil // so that the home keeps its own
+		if err := home.SetGenesis(dir, &changes); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if len(old.Successions) > len(genesis.Successions) {
+		genesis.Successions = old.Successions
+	}
+	return old.Seeds, nil
 }
 
 // genesisAt returns the genesis in a plain file, or nil if there is none.

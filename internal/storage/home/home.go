@@ -236,6 +236,7 @@ func Genesis(dir string) (*proof.Genesis, error) {
 // network's genesis replaces the kept one, unless it knows of fewer changes of
 // stewards: forgetting one would mean trusting retired keys again. For the same
 // reason, a copy that tells of other changes than the kept one is refused.
+// A copy without seeds leaves the home those that it has.
 func SetGenesis(dir string, g *proof.Genesis) error {
 	kept, err := Genesis(dir)
 	switch {
@@ -257,6 +258,10 @@ func SetGenesis(dir string, g *proof.Genesis) error {
 			return fmt.Errorf("%w: change %d of its stewards is not the one that %s knows of, so retired stewards have signed twice; do not use this file",
 				proof.ErrGenesis, i+1, dir)
 		}
+	}
+	if len(g.Seeds) == 0 {
+		g = new(*g)
+		g.Seeds = kept.Seeds
 	}
 	if len(g.Successions) < len(kept.Successions) || string(g.File()) == string(kept.File()) {
 		return nil
