@@ -71,6 +71,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
 - [reads-466](bugs/reads-466.md): During a long handover, a read of a deleted block is refused after 3 s, whatever `--timeout` says
 - [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
+- [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
@@ -151,6 +152,7 @@ These were fixed after `df229703`:
 - [verdict-385](bugs/verdict-385.md): The verdict was `ok` while seated members were known to serve nothing
 - [handover-386](bugs/handover-386.md): One rotten bit in an unsaved write got a whole cohort written off
 - [handover-387](bugs/handover-387.md): Short outages in turn ended in a false write-off
+- [handover-440](bugs/handover-440.md): A proposal that was carried over bare made a short outage last
 - [repair-388](bugs/repair-388.md): After orderly restarts, members reported as lost what former holders had
 - [store-389](bugs/store-389.md): A record that was mended wrongly kept the store from opening, or was believed
 - [store-390](bugs/store-390.md): After an upgrade, certificates filled stores and stopped stamps

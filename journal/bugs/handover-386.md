@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A source is merged but for such a proposal, and counts once another has served the bytes. If the term cannot be handed over without it, and the others have had their time, the proposal is carried over without bytes. It cannot be left behind, since the absent and two liars may have voted for it. Each later handover asks for the bytes again, and scrubs read pending proposals too.
 
-**Cost.** Such a handover can take a lease and a quarter. Conditional writes of that one block then fail until the bytes turn up or a plain `put` or `delete` supersedes the proposal. A liar whom a handover cannot do without can bring that about for an unfinished write, where before it could bring about a gap.
+**Cost.** Such a handover first [waits for the absent](handover-441.md), with a gap. Conditional writes of that one block then fail until the bytes turn up or a plain `put` or `delete` supersedes the proposal. A liar whom a handover cannot do without can bring that about for an unfinished write, where before it could bring about a gap.
 
-**Test.** `TestRotInAnUnsavedWriteHoldsUpNoHandover` in `internal/protocol/cohort`, and `TestAScrubFindsRotInAnUnsavedWrite` in `internal/protocol/repair`.
+**Test.** `TestARottenWriteIsCarriedOverBareOnlyToPreventAWriteOff` in `internal/protocol/cohort`, and `TestAScrubFindsRotInAnUnsavedWrite` in `internal/protocol/repair`.

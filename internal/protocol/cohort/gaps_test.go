@@ -3,11 +3,13 @@ package cohort_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/cohort"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -18,17 +20,28 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
-// One old member has three unfinished writes, of which one has rotted.
 func TestRotInAnUnsavedWriteHoldsUpNoHandover(t *testing.T) {
+	if knownbug.Open(t, "handover-441", "two members are dead, 600 bytes: progress .* too few members") {
+		return
+	}
+	handOverRot(t, false)
+}
+
+func TestARottenWriteIsCarriedOverBareOnlyToPreventAWriteOff(t *testing.T) { handOverRot(t, true) }
+
+// One old member has three unfinished writes, of which one has rotted. Only a patient caller lets the handover wait for the absent.
+func handOverRot(t *testing.T, patient bool) {
 	for _, size := range []int{600, 600_000} {
 		for name, c := range map[string]struct {
 			dead           int  // the first seats
+			back           bool // they return after a first attempt has failed
 			shared         bool // a slow member has the writes too
 			carried, whole bool // the rotten one, and its bytes
 		}{
 			"two members are dead":   {dead: 2, carried: true},
 			"another has the bytes":  {dead: 2, shared: true, carried: true, whole: true},
 			"five others can answer": {dead: 1},
+			"two members return":     {dead: 2, back: true},
 		} {
 			net := prooftest.New(5, 7)
 			old := net.Seat(proof.Prefix{})
@@ -60,7 +73,17 @@ func TestRotInAnUnsavedWriteHoldsUpNoHandover(t *testing.T) {
 			})
 			m, rotten := firstMember(net, next, storetest.NewDisk(proof.StoreID{})), writes[1].Proposal.Ref()
 			progress, err := m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
-			if took := link.Now().Sub(net.Now.Std()); progress != record.Whole || took >= net.Genesis.Timing.Handover.Std() {
+			limit := net.Genesis.Timing.Handover
+			if patient && (c.back || c.carried && !c.whole) {
+				if !errors.Is(err, cohort.ErrTooFew) {
+					t.Errorf("%s, %d bytes: it has not waited for the absent; %v", name, size, err)
+				}
+				if limit = net.Genesis.Timing.WriteOff; c.back {
+					c.dead = 0
+				}
+				progress, err = m.TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+			}
+			if took := link.Now().Sub(net.Now.Std()); progress != record.Whole || took >= limit.Std() {
 				t.Errorf("%s, %d bytes: progress %v after %v; %v", name, size, progress, took, err)
 			}
 			top, _ := m.Store.Top(rotten.Block)
@@ -76,6 +99,28 @@ func TestRotInAnUnsavedWriteHoldsUpNoHandover(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// Once a proposal has been carried over bare, every member lists it, and no absent one could make up for them.
+func TestAProposalThatAllHaveBareIsCarriedOnBeforeAGapOpens(t *testing.T) {
+	net := prooftest.New(5, 7)
+	old := net.Seat(proof.Prefix{})
+	next, draft := succeed(net, old, false), old.Propose("draft", 1, []byte("rotten"))
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		switch {
+		case old.Charter.Seat(to.ID) < 2:
+			return nil, rpctest.Never
+		case rpc.Is[*wire.ListPending](request):
+			return &wire.Pending{Proposals: []proof.Proposal{*draft}}, time.Millisecond
+		case rpc.Is[*wire.FetchBytes](request):
+			return wire.Fail(wire.ErrMissing), time.Millisecond
+		}
+		return handOver(request, true), time.Millisecond
+	})
+	progress, err := firstMember(net, next, storetest.NewDisk(proof.StoreID{})).TakeOver(link, routeTo(next), []wire.Route{*routeTo(old)})
+	if took := link.Now().Sub(net.Now.Std()); progress != record.Whole || took >= net.Genesis.Timing.Handover.Std() {
+		t.Errorf("progress %v after %v; %v", progress, took, err)
 	}
 }
 
@@ -103,11 +148,13 @@ func TestAGapHealsThoughItsMembersNeverRunAtOnce(t *testing.T) {
 	for name, c := range map[string]struct {
 		later   []int
 		dropped bool
+		renamed bool // the store has taken a new id
 		want    record.Progress
 	}{
 		"a fifth returns":             {later: []int{0}, want: record.Whole},
 		"the same four return":        {later: []int{3, 4, 5, 6}, want: record.Searching},
 		"proposals have been dropped": {later: []int{0}, dropped: true, want: record.Searching},
+		"records have been lost":      {later: []int{0}, renamed: true, want: record.Searching},
 	} {
 		net := prooftest.New(5, 7)
 		old, disk := net.Seat(proof.Prefix{}), storetest.NewDisk(proof.StoreID{})
@@ -120,29 +167,51 @@ func TestAGapHealsThoughItsMembersNeverRunAtOnce(t *testing.T) {
 		if c.dropped {
 			_ = m.Store.NoteDropped(proof.Prefix{}, terms[0].Charter.Term)
 		}
+		if c.renamed {
+			_ = m.Store.Disown()
+			ch := terms[0].Charter.Charter
+			ch.Members[0].Store = m.Store.ID()
+			net.Epochs = net.Epochs[:len(net.Epochs)-1]
+			terms[0].Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
+		}
 		if got := searchAmong(m, net, terms, c.later, nil); got != c.want {
 			t.Errorf("%s: the progress is %v, want %v", name, got, c.want)
 		}
 	}
 }
 
+// twoTermsWithOneGap returns those, newest first, and then the term that they are missing.
+func twoTermsWithOneGap(net *prooftest.Network) []*prooftest.Cohort {
+	terms := []*prooftest.Cohort{net.Seat(proof.Prefix{})}
+	gap := proof.Gap{From: terms[0].Charter.Term}
+	for range 2 { // each has new members
+		next := net.Seat(proof.Prefix{})
+		ch := next.Charter.Charter
+		ch.Term, ch.Previous = net.NextTerm(), terms[0].Charter.Hash()
+		gap.To = cmp.Or(gap.To, ch.Term)
+		ch.Since, ch.Gap = gap.To, gap
+		next.Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
+		terms = slices.Insert(terms, 0, next)
+	}
+	return terms
+}
+
 func TestMembersThatHaveFilledAGapPassThatOn(t *testing.T) {
 	for whole, want := range map[int]record.Progress{2: record.Searching, 3: record.Whole} {
 		net := prooftest.New(5, 7)
-		terms := []*prooftest.Cohort{net.Seat(proof.Prefix{})}
-		gap := proof.Gap{From: terms[0].Charter.Term}
-		for range 2 { // each has new members
-			next := net.Seat(proof.Prefix{})
-			ch := next.Charter.Charter
-			ch.Term, ch.Previous = net.NextTerm(), terms[0].Charter.Hash()
-			gap.To = cmp.Or(gap.To, ch.Term)
-			ch.Since, ch.Gap = gap.To, gap
-			next.Charter = proof.SignedCharter{Charter: ch, Anchor: net.Epoch(ch.Hash())[0]}
-			terms = slices.Insert(terms, 0, next)
-		}
+		terms := twoTermsWithOneGap(net)
 		running := []int{0, 1, 2, 3, 4}
 		if got := searchAmong(firstMember(net, terms[0], storetest.NewDisk(proof.StoreID{})), net, terms, running, running[:whole]); got != want {
 			t.Errorf("on the word of %d members, the progress is %v, want %v", whole, got, want)
 		}
+	}
+}
+
+// The term since the gap opened has saved writes of its own, which three of its members need not have.
+func TestMembersThatHaveFilledAGapDoNotStandInForTheirOwnTerm(t *testing.T) {
+	net, three := prooftest.New(5, 7), []int{0, 1, 2}
+	terms := twoTermsWithOneGap(net)
+	if got := searchAmong(firstMember(net, terms[0], storetest.NewDisk(proof.StoreID{})), net, terms, three, three); got != record.TakingOver {
+		t.Errorf("with three members merged, the progress is %v", got)
 	}
 }

@@ -15,6 +15,7 @@ import (
 // Its disk may have damaged them, and the proposal may have been proven, so it cannot be left behind. The source is merged
 // but for that, and counts once another has served the bytes. If its term cannot be handed over without it, the proposal is
 // carried over bare. Members then make no promise for that one block until it is written again, or the bytes turn up.
+// That cannot be undone, and a member on an older release never merges one that has such a proposal. So it is the last resort.
 
 // maxUnserved is far more than a bad stretch of a disk holds. A liar can list proposals without end.
 const maxUnserved = 1 << 12
@@ -82,7 +83,12 @@ func (h *handover) needs(p *pastTerm, s *source) bool {
 			unheard++
 		}
 	}
-	waited := unheard == 0 || h.link.Now().Sub(h.began) > h.genesis.Timing.LeaseWait()
+	timing := &h.genesis.Timing
+	due := p.leasesEnd.Add(timing.WriteOff.Std() / 2)
+	if len(p.sources)-almost < t { // the return of all the others would not do
+		due = h.began.Add(timing.LeaseWait())
+	}
+	waited := unheard == 0 || h.link.Now().After(due)
 	return slices.Contains(p.sources, s) && vouchers < t && vouchers+almost >= t && waited && h.waitedOut(p)
 }
 
