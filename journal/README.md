@@ -73,6 +73,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
 - [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
+- [reads-451](bugs/reads-451.md): A revision that an unanchored order has pruned can be absent with no mark
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
 - [store-19](bugs/store-19.md): An owner can publish any number of proofs that it has kept back, though its quota is spent
@@ -198,6 +199,10 @@ These were fixed after `df229703`:
 - [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
+- [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored
+- [reads-452](bugs/reads-452.md): A read by number could call a stamped revision unanchored
+- [outside-453](bugs/outside-453.md): The dashboard showed the path of a gateway's home to anyone
+- [outside-454](bugs/outside-454.md): The reading room called files missing if an absolute link led to their folder
 - [archive-311](bugs/archive-311.md): `--exclude` dropped files that it did not name, and published some that it did
 - [archive-312](bugs/archive-312.md): `put` emptied the list of folders, and `restore` dropped a path and a sticky bit
 - [stewards-341](bugs/stewards-341.md): A vote that was never counted was reported as carried

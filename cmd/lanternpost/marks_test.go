@@ -131,7 +131,7 @@ func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
 	}
 	prints(3, `"unanchored":true`, "get", "letter", "-o", os.DevNull)
 	prints(3, `"unanchored":true`, "restore", "albums/2020", t.TempDir())
-	prints(9, `"fresh":true,"anchored":false`, "ls")
+	prints(9, `"fresh":false,"anchored":true,"unconfirmed":true`, "ls")
 	prints(4, "", "ls", "--blocks", "--prefix", "letter")
 
 	handler := gateway.New(gateway.Config{

@@ -35,6 +35,9 @@ function destination(path: v.Path, targets: Map<v.Path, v.Path>): v.Path | undef
   return names.join("/");
 }
 
+/** endingsOf returns where in the folder a target may lead that is absolute, or that leaves the folder and may come back. */
+const endingsOf = (target: v.Path): v.Path[] => target.split("/").filter(v.isName).map((_, i, names) => names.slice(i).join("/"));
+
 /** Chromium gives each backslash in a path as a slash. A file's own name is told apart, but a folder's cannot be. */
 const asShown = (path: v.Path): v.Path => v.parentOf(path).replaceAll("\\", "/") + path.slice(v.parentOf(path).length);
 
@@ -61,7 +64,7 @@ async function compare(receipt: v.Receipt, chosen: File[], progress: (done: numb
   }
   const links = receipt.entries.filter((e) => e.kind === "link");
   const [linkPaths, targets] = [new Set(links.map((e) => e.path)), new Map(links.map((e) => [e.path, e.target!]))];
-  const linkedTo = new Set(links.flatMap((e) => destination(e.path, targets) ?? []));
+  const linkedTo = new Set(links.flatMap((e) => destination(e.path, targets) ?? endingsOf(e.target!)));
   const files = receipt.entries.filter((e) => e.kind === "file");
   // A file that is shown below a link is a copy of the one to which that leads, or else the link has been replaced.
   const atLinks = [...copies.keys()].filter((path) => within(path, linkPaths));

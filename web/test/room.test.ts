@@ -490,6 +490,18 @@ test("a receipt with no stamp is to be exported again, and files that are shown 
   await r.sees("4 differences", "v2/a differs", "v2/b differs", "v2/d is missing", "v2/e is not in the receipt");
 });
 
+test("files to which an absolute link leads are not called missing", async (t) => {
+  for (const path of ["site/index", "site/v2/a", "hiding/index"]) library.write(path, "text");
+  symlinkSync(library.at("site/v2"), library.at("site/latest"));
+  library.run("add", "site", "site", "--receipt", "site.receipt");
+  const r = await reader(t);
+  await r.go("#/receipt");
+  await r.page.getByLabel("The receipt").setInputFiles(library.at("site.receipt"));
+  // This is what Chromium shows if the link comes first on the disk.
+  await r.page.getByLabel("A folder on this device").setInputFiles(library.at("hiding"));
+  await r.sees("This browser can compare only a part of this folder.", "1 file could not be compared.");
+});
+
 test("a copy checks a receipt and a folder with no network", async (t) => {
   const r = await reader(t, { offline: true });
   r.keepsACopy();

@@ -100,14 +100,14 @@ func errSeemsEmpty(what string, gap bool) error {
 }
 
 func (g *globals) printFolders(list *archive.List) error {
-	whole := !list.Gap && !list.Unconfirmed && len(list.Newer) == 0
+	mayLack := list.Forked || list.Unanchored // those marks are not on the folders that are shown
+	whole := !list.Gap && !list.Unconfirmed && len(list.Newer) == 0 && !mayLack
 	if g.JSON && len(list.Folders) == 0 && list.Caveat().Err() != nil {
 		return errSeemsEmpty("the list of folders", list.Gap)
 	}
 	results := make([]folderResult, len(list.Folders))
 	for i, f := range list.Folders {
-		f.Fresh, f.Gap = f.Fresh && whole, f.Gap || list.Gap
-		f.Anchored, f.Undated, f.Forked = f.Anchored && !list.Unanchored, f.Undated && !list.Unanchored, f.Forked || list.Forked
+		f.Fresh, f.Gap, f.Unsure = f.Fresh && whole, f.Gap || list.Gap, f.Unsure || mayLack
 		results[i] = describeSummary(f)
 	}
 	if g.JSON {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -54,10 +56,20 @@ func (d *dashboard) block(w http.ResponseWriter, r *http.Request) {
 		status, page.Verdict = http.StatusNotFound, verdict{unknown, "There is no such block", "Its cohort confirms that no block has this name. A file in a folder is not a block of its own, so for one of those look up the folder's name."}
 	case errors.Is(err, client.ErrBadInput):
 		status, page.Verdict = http.StatusBadRequest, verdict{unknown, "That names no block", err.Error()}
+	case isOwnFault(err):
+		status, page.Verdict = http.StatusInternalServerError, verdict{bad, "Could not find out", errOwnFault.Error()}
 	case err != nil:
 		status, page.Verdict = http.StatusServiceUnavailable, verdict{bad, "Could not find out", err.Error()}
 	}
 	render(w, status, "block", page)
+}
+
+var errOwnFault = errors.New("this dashboard cannot use the files in its own home")
+
+// isOwnFault reports whether an error may name this machine's files, which is not for strangers to see.
+func isOwnFault(err error) bool {
+	_, onDisk := errors.AsType[*fs.PathError](err)
+	return onDisk || errors.Is(err, floors.ErrDamaged) || errors.Is(err, floors.ErrLocked)
 }
 
 func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
@@ -93,7 +105,9 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 	}
 
 	var log []*client.Block
-	log, page.NoHistory = c.AllowCaveats().Log(ctx, page.Name)
+	if log, page.NoHistory = c.AllowCaveats().Log(ctx, page.Name); isOwnFault(page.NoHistory) {
+		page.NoHistory = errOwnFault
+	}
 	page.MoreRevisions = max(len(log)-maxRevisions, 0)
 	for _, b := range log[:len(log)-page.MoreRevisions] {
 		r := revision{Block: b, Writer: b.Proof.Proposal.Writer()}

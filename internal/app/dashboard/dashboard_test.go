@@ -2,6 +2,8 @@ package dashboard
 
 import (
 	"context"
+	"fmt"
+	"io/fs"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -16,6 +18,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -141,5 +144,26 @@ func TestALiarsFindingsDoNotPushThoseOfOtherKindsOffThePage(t *testing.T) {
 	want := slices.Concat(invented[:maxFindings-len(genuine)], genuine)
 	if !slices.EqualFunc(page.Findings, want, func(a, b client.Finding) bool { return a.Kind == b.Kind }) || page.MoreFindings != len(found)-maxFindings {
 		t.Errorf("the page shows %+v, and counts %d more", page.Findings, page.MoreFindings)
+	}
+}
+
+type brokenFloors struct{ err error }
+
+func (f brokenFloors) Get(proof.BlockID) (proof.Revision, error) { return proof.Revision{}, f.err }
+func (f brokenFloors) Raise(proof.BlockID, proof.Revision) error { return f.err }
+
+func TestAFaultInTheHomeIsNotShown(t *testing.T) {
+	const path = "/srv/private/floors"
+	network, err := client.Dial(client.Config{Genesis: prooftest.New(5, 7).Genesis})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer network.Close()
+	for _, fault := range []error{&fs.PathError{Op: "stat", Path: path, Err: fs.ErrNotExist}, fmt.Errorf("%w: %s", floors.ErrDamaged, path)} {
+		c, page := network.Client(prooftest.Secret("reader"), brokenFloors{fault}), httptest.NewRecorder()
+		New(t.Context(), Config{Client: c}).ServeHTTP(page, httptest.NewRequest("GET", "/block?name=atlas&collection="+c.Collection().String(), nil))
+		if shown := strings.Contains(page.Body.String(), path); page.Code != 500 || shown {
+			t.Errorf("%v gives %d, and whether the path is shown is %v", fault, page.Code, shown)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -19,6 +20,8 @@ import (
 //	H  is like h, but slow
 //	b  is like o, but serves only the proof
 //	?  has heard nothing since it started
+//	S  is slow, has heard that the term is closed, and has the stamp
+//	c  has heard that too, and has no stamp
 //
 // These lack it:
 //
@@ -52,6 +55,8 @@ func TestAReadByNumberSaysWhatItCouldNotRuleOut(t *testing.T) {
 		{"hhhHHHH", bare, "sure"},
 		{"hhhh???", bare, "unsure"},
 		{"???????", bare, "unsure"},
+		{"???SSSS", bare, "unsure"},
+		{"???cccc", bare, "unanchored"},
 		{"bpppppp", large, "pruned"},
 		{"oouuuup", stamped, "pruned"},
 		{"oouuuuu", stamped, "pruned by an unanchored order"},
@@ -80,6 +85,10 @@ func TestAReadByNumberSaysWhatItCouldNotRuleOut(t *testing.T) {
 			switch kind {
 			case '?':
 				head.Horizon = 0
+			case 'S':
+				head.Horizon, head.Copy, delay = now.Charter.Term, &wire.Copy{Proof: *stamped}, 300*time.Millisecond
+			case 'c':
+				head.Horizon = now.Charter.Term
 			case 'H':
 				delay = 300 * time.Millisecond
 			}
@@ -100,11 +109,38 @@ func TestAReadByNumberSaysWhatItCouldNotRuleOut(t *testing.T) {
 			got = "pruned"
 		case err != nil:
 			got = err.Error()
+		case reading.Verdict() == proof.Unanchored:
+			got = "unanchored"
 		case reading.Unsure:
 			got = "unsure"
 		}
 		if got != tc.want {
 			t.Errorf("with the members %q the read is %s, want %s", tc.members, got, tc.want)
 		}
+	}
+}
+
+func TestARevisionThatEveryMemberHasDroppedForAnUnanchoredOrderIsMarked(t *testing.T) {
+	if knownbug.Open(t, "reads-451", "absent with no mark") {
+		return
+	}
+	net := prooftest.New(5, 7)
+	net.Closes = true
+	old, now := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	dropped, proposal := old.Commit("atlas", 1, nil).Proposal.Ref(), old.Propose("atlas", 2, nil)
+	proposal.KeepFrom = proposal.Revision
+	proposal.Sign(net.Owner)
+	client := quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = client.Learn(routeTo(now))
+	link := rpctest.NewLink(net.Now.Std(), time.Minute, func(_ proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if _, ok := request.(*wire.FetchOrders); ok {
+			return &wire.Proofs{Proofs: []proof.Proof{*old.Prove(proposal)}}, hop
+		}
+		return &wire.Head{Standing: wire.Standing{Term: now.Charter.Term, Open: true}, Horizon: now.Charter.Term}, hop
+	})
+	if _, err := client.Read(link, quorum.Read{Block: dropped.Block, Revision: dropped.Revision}); !errors.Is(err, quorum.ErrNoRevision) {
+		t.Errorf("the read gives %v", err)
+	} else if !errors.Is(err, quorum.ErrUnanchored) {
+		t.Errorf("the revision is absent with no mark: %v", err)
 	}
 }

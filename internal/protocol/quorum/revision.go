@@ -35,7 +35,11 @@ func (g Reading) unlessPruned() (Reading, error) {
 		return Reading{}, r.errPruned(order)
 	}
 	if served := r.tally.Served(); served.Ref() == g.Ref() { // more heads may have come
-		g.Verified, g.Unsure = r.tally.Date(served, &g.route.Charter.Charter)
+		dated, unsure := r.tally.Date(served, &g.route.Charter.Charter)
+		if g.Verdict() == proof.Undated && served.Verdict() == proof.Undated && dated.Verdict() == proof.Unanchored {
+			dated, unsure = served, true // their senders have not been asked for the stamp, and may have it
+		}
+		g.Verified, g.Unsure = dated, unsure
 	}
 	g.Unsure = g.Unsure || !ruledOut
 	return g, nil
