@@ -141,7 +141,9 @@ func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
 	replies := func(status int, method, path string) (body string) {
 		n.Eventually(method+" "+path+" is marked", func() bool {
 			w, r := httptest.NewRecorder(), httptest.NewRequest(method, strings.Replace(path, "ID", n.Owner.Key().String(), 1), nil)
-			r.Header.Set("Depth", "1")
+			if method == "PROPFIND" { // a GET with a Depth is taken for rclone
+				r.Header.Set("Depth", "1")
+			}
 			handler.ServeHTTP(w, r)
 			body = w.Body.String()
 			return w.Code == status && w.Header().Get("Lanternpost-Anchored") == "false" && w.Header().Get("Lanternpost-Undated") == "false"
