@@ -198,3 +198,31 @@ The host kept the processors waiting for 112 s in the first run of `71a67e56`, a
 
 **A small write takes 28% more processor time.** [Certificates](certificates.md#cost) are the likely cause, though on four cores they cost 11%; we did not profile it.
 Three runs show no change in reads. Those of damaged blocks were slower in two pairs, but within the range before. We did not trace the repair that took 109 s.
+
+## The fixes after `df229703`
+
+**Three runs show no cost, but they are too noisy to rule one out.** Seven of the eight medians of `01f10311` lie within the range of `df229703`. The other, CPU for a 4 KB put, is just below it.
+
+`df229703` (before) and `01f10311` (after, 66 commits later) were measured in turn on 9 January 2027, three times each with no warm-up, on a virtual machine with 32 AMD EPYC cores that ran nothing else.
+
+    apt-get update && apt-get install -y jq iproute2
+    go build -o lanternlab ./cmd/lanternlab
+    ./lanternlab bench --ops put,get --sizes 4096,524288 --duration 4s --json |
+      jq -c '.[] | {op,size,ops_per_s,cpu_ms_per_op,count,misses,seconds}'
+
+Each figure is the median, with the worst run in brackets. No call missed.
+
+| | `df229703` | `01f10311` | change of the median | range of `df229703` |
+|---|---|---|---|---|
+| put 4 KB, ops/s | 2,376 (1,964) | 2,635 (1,976) | +11% | 1,964 to 2,703 |
+| put 4 KB, CPU ms/op | 9.09 (9.97) | 8.99 (9.84) | -1% | 9.07 to 9.97 |
+| get 4 KB, ops/s | 19,659 (18,161) | 20,634 (18,050) | +5% | 18,161 to 25,952 |
+| get 4 KB, CPU ms/op | 0.773 (0.860) | 0.833 (0.837) | +8% | 0.762 to 0.860 |
+| put 512 KB, ops/s | 341 (298) | 340 (278) | 0% | 298 to 479 |
+| put 512 KB, CPU ms/op | 59.0 (73.0) | 61.2 (65.2) | +4% | 50.9 to 73.0 |
+| get 512 KB, ops/s | 4,945 (3,622) | 4,076 (3,566) | -18% | 3,622 to 5,125 |
+| get 512 KB, CPU ms/op | 3.78 (4.34) | 4.11 (4.52) | +9% | 3.49 to 4.34 |
+
+- **The host was contended.** In a run of about 23 s, the cores together waited 3 to 102 s for the host's. The runs of `df229703` alone differ by 10% to 61%, depending on the figure.
+- **Large gets moved most for the worse.** But the two commits' best runs (5,125 and 5,120 ops/s) are alike, and so are their worst.
+- **`town` was not run.** Six runs of up to about five minutes each did not fit the time. So these figures cover loopback only, and say nothing of repair or of latency on slow links.

@@ -142,9 +142,7 @@ func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
 		n.Eventually(method+" "+path+" is marked", func() bool {
 			w, r := httptest.NewRecorder(), httptest.NewRequest(method, strings.Replace(path, "ID", n.Owner.Key().String(), 1), nil)
 			if method == "PROPFIND" { // a GET with a Depth is taken for rclone
-				if method == "PROPFIND" { // a GET with a depth is taken for rclone's
 				r.Header.Set("Depth", "1")
-			}
 			}
 			handler.ServeHTTP(w, r)
 			body = w.Body.String()
