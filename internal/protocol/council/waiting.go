@@ -72,7 +72,7 @@ func Explain(s *wire.Waiting) string {
 	return ""
 }
 
-const giveUpLedger = "To have a steward give up its history, stop it, move all but identity.key and genesis.json out of its folder, and start it again."
+const giveUpLedger = "To have a steward give up its history, stop it and every other that has that history, move all but identity.key and genesis.json out of its folder, and start it again."
 
 // ExplainAll returns a sentence or two for each group of stewards that say the same of their trouble, in the order of their seats.
 // If some have answered, it also names those who have not.
