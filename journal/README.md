@@ -198,6 +198,10 @@ These were fixed after `df229703`:
 - [stewards-429](bugs/stewards-429.md): `reseed` left a published genesis with no seeds
 - [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory
 - [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
+- [stewards-433](bugs/stewards-433.md): `reseed -o` published the former host name of a seed, and not the new one
+- [archive-434](bugs/archive-434.md): `wget -c` failed on an unchanged `index.html`
+- [archive-435](bugs/archive-435.md): Two flags of `wget` name every copy `NAME?revision=N`
+- [archive-436](bugs/archive-436.md): Adding `photos` empties the mirror of `photos/2020/june`
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored

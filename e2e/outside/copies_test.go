@@ -116,6 +116,19 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 			}
 		}
 	})
+	t.Run("wget continues a whole index page", func(t *testing.T) {
+		n.addTree(t, texts{"posts/index.html": "posts"}.write(t), "blog")
+		dir := t.TempDir()
+		for range 2 {
+			must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"blog", dir, "-r"), "-c", "--default-page=.listing.html")...))
+		}
+		if got := readTexts(t, dir)["posts/index.html"]; got != "posts" {
+			t.Errorf("the page holds %.60q", got)
+		}
+		if r := n.request("GET", n.files()+"blog/posts/index.html", nil, "User-Agent: Wget/1.21", "Range: bytes=2-"); r.status != 412 {
+			t.Errorf("a part of the page: %v, want 412", r)
+		}
+	})
 	t.Run("rclone reads HTML under another name", func(t *testing.T) {
 		files := texts{"a": "a", "b": "b"}
 		dir := files.write(t)
@@ -190,4 +203,28 @@ func TestAMirrorFollowsAFileThatBecomesAFolder(t *testing.T) {
 		n.addTree(t, files.write(t), "kinds")
 		n.wantMirrored(t, "kinds", dir, files)
 	}
+}
+
+func TestWgetKeepsTheStoredNamesWhenItTrustsTheServer(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.Open(t, "archive-435", `the copy has .*a\.txt\?revision=`) {
+		return
+	}
+	n, dir := startNetwork(t, 7), t.TempDir()
+	n.addTree(t, texts{"a.txt": "a"}.write(t), "names")
+	must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"names", dir, "-r"), "--trust-server-names")...))
+	if got := readTexts(t, dir); got["a.txt"] != "a" {
+		t.Errorf("the copy has %.40q", got)
+	}
+}
+
+func TestAMirrorOfASubfolderKeepsToItsFolder(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.Open(t, "archive-436", "the mirror of photos/2020/june has .*outer.*, want .*inner") {
+		return
+	}
+	n := startNetwork(t, 7)
+	n.addTree(t, texts{"june/a": "inner"}.write(t), "photos/2020")
+	n.addTree(t, texts{"2020/june/b": "outer"}.write(t), "photos")
+	n.wantMirrored(t, "photos/2020/june", t.TempDir(), texts{"a": "inner"})
 }

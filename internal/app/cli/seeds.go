@@ -51,7 +51,7 @@ func (cmd *reseedCommand) Run(ctx context.Context, g *globals) (err error) {
 	if err != nil {
 		return err
 	}
-	genesis.Seeds = slices.Concat(given, published, genesis.Seeds)
+	genesis.Seeds = slices.Concat(given, withNamesFrom(published, genesis.Seeds), genesis.Seeds)
 	network, err := client.Dial(client.Config{Genesis: genesis, RouteCache: home.RoutesPath(dir)})
 	if err != nil {
 		return err
@@ -74,6 +74,22 @@ func (cmd *reseedCommand) Run(ctx context.Context, g *globals) (err error) {
 		return err
 	}
 	return g.print(map[string]any{"genesis": path, "seeds": len(genesis.Seeds)}, "wrote %s with %d seeds", path, len(genesis.Seeds))
+}
+
+// withNamesFrom adds to each seed the host names that another list has for it, since nothing tells which list is the newer.
+func withNamesFrom(seeds, others []proof.Contact) []proof.Contact {
+	seeds = slices.Clone(seeds)
+	for _, other := range others {
+		i := slices.IndexFunc(seeds, func(c proof.Contact) bool { return c.ID == other.ID })
+		if i < 0 {
+			continue
+		}
+		names := slices.DeleteFunc(slices.Clone(other.Addrs), func(addr string) bool { return !strings.HasPrefix(addr, "/dns") })
+		rest := slices.DeleteFunc(slices.Clone(seeds[i].Addrs), func(addr string) bool { return slices.Contains(names, addr) })
+		addrs := slices.Concat(names, rest)
+		seeds[i].Addrs = addrs[:min(len(addrs), proof.MaxAddrs)]
+	}
+	return seeds
 }
 
 // learnFrom teaches a home and its genesis the changes of stewards in a file that is about

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"path"
@@ -70,8 +71,8 @@ var errUnsafeRange = errors.New("this file may have changed, and the request doe
 func (g *gateway) checkRange(r *http.Request, collection string, p place) error {
 	if r.Header["Range"] == nil || r.Header["If-Range"] != nil || r.Header["If-Match"] != nil {
 		return nil
-	} else if isWget(r) && p.file.Name() == indexPage { // what it has so far may be a listing
-		return errUnsafeRange
+	} else if isWget(r) && p.file.Name() == indexPage && r.Header.Get("Range") != fmt.Sprintf("bytes=%d-", p.file.Size) {
+		return errUnsafeRange // what it has so far may be a listing, to which nothing must be appended
 	}
 	c, err := g.collection(collection)
 	if err != nil {
