@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the clients, on the real programs. Listed as `t-clients/1`, `t-clients/3` and `t-clients/9`.
+**Found by.** An independent test of the clients, on the real programs.
 
 **How it showed.** `/**/build/**` left out a whole tree that lay below a folder `build`. `**/*[!0-9]*.jpg` left out `2020/2.jpg`. `~/tree/*.pem` published `server.pem` if a file was named `*.pem`. All exited with 0 and no warning.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the clients, on the real programs. Listed as `t-clients/10`, `t-clients/6` and `t-clients/5`.
+**Found by.** An independent test of the clients, on the real programs.
 
 **How it showed.** After `put .lanternpost/folders FILE`, `ls` was empty and confirmed. `restore --path A --path B` restored only B. A restore took the sticky and set-id bits off what had not changed. All exited with 0.
 

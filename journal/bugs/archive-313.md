@@ -2,7 +2,7 @@
 
 Status: open.
 
-**Found by.** An independent test of the clients, on the real programs. Listed as `t-clients/4`.
+**Found by.** An independent test of the clients, on the real programs.
 
 **How it showed.** A folder of mode 700 was added, and came back in a new folder with mode 755. That breaks P37.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the operator's tools, and a recorded check of the promises. Listed as `t-operator/5` and `t-record/2`.
+**Found by.** An independent test of the operator's tools, and a recorded check of the promises.
 
 **How it showed.** The bytes of a moved revision rotted at all its new members. The next `move` wrote nothing and exited with 0, though only the old peers had them.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the operator's tools. Listed as `t-operator/1`. A test of the fix for [archive-321](archive-321.md) found `a-move/2` and `a-move/3`, which have the same cause.
+**Found by.** An independent test of the operator's tools. A test of the fix for [archive-321](archive-321.md) found two more cases of the same cause.
 
 **How it showed.** All members were off for a write-off, and were started once the stewards were lost. `move` exited with 0 without what their successors had saved.
 

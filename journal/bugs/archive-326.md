@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the operator's tools. Listed as `t-operator/9`.
+**Found by.** An independent test of the operator's tools.
 
 **How it showed.** As `move` advised, the owner started the written-off holders and gave `--accept-gap`. It exited with 0 without their write.
 

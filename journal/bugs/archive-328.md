@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the fix for [archive-320](archive-320.md). Listed as `a-move/1`.
+**Found by.** An independent test of the fix for [archive-320](archive-320.md).
 
 **How it showed.** Two stewards of four answered, and `move` exited with 0. A third returned, and the old network saved more.
 

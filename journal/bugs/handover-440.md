@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the fix for [handover-386](handover-386.md). Listed as `a-disks/1` and `a-disks/3`.
+**Found by.** An independent test of the fix for [handover-386](handover-386.md).
 
 **How it showed.** An unsaved write rotted at one member, and two others were down for under half a minute. After their return, conditional writes and prunes of that block were still refused. With four members on `df229703`, the cohort was written off.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the council, on the real programs. Listed as `council/1` and `t-operator/4`.
+**Found by.** An independent test of the council, on the real programs. Listed as `council/1`.
 
 **How it showed.** Eight votes were cast at once from one steward's home, and nobody else voted. One printed `the motion is carried`. A vote that a change of council voided could do the same. That broke P71.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the operator's tools, on the real programs. Listed as `t-operator/2`.
+**Found by.** An independent test of the operator's tools, on the real programs.
 
 **How it showed.** Three stewards carried a raise for a later epoch, and then withdrew. Each was told that the motion had no votes and was not carried, and the level rose. That broke N65.
 

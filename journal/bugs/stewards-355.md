@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the fix of [stewards-340](stewards-340.md), on the real programs. Listed as `a-ci/1` and `a-ci/2`.
+**Found by.** An independent test of the fix of [stewards-340](stewards-340.md), on the real programs.
 
 **How it showed.** Restored founders ran alone, and agreed on blocks without reaching the epoch of the change of council. Intact stewards that then started took their checkpoint, or saved their commit and never voted again. With fewer blocks, the founders exited on an invalid block. Nothing named the cause.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** An independent test of the operator's tools, on the real programs. Listed as `t-operator/7`.
+**Found by.** An independent test of the operator's tools, on the real programs.
 
 **How it showed.** The command cast a vote instead, and the invitation went on admitting. That broke N65.
 

@@ -1,6 +1,6 @@
 # verdict-492: With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
 
-Status: open. Listed as `t-operator/8`.
+Status: open.
 
 **Found by.** An independent test of the operator's tools, on the real programs.
 
