@@ -32,3 +32,8 @@ A void run on real packets now says so first. It is still judged by the same lim
 ## Repeats
 
 The two tests that were replaced each passed 20 runs of 20, with four networks at a time on five cores of a busy machine. That is less than CI gives them.
+
+## Whole runs
+
+With the machine to itself, `b5d15bdd` took 31 minutes, and failed only by [outside-404](bugs/outside-404.md). For five minutes the host took up to a third of the processors' time, and the load average passed 400, so the bound on the work is still loose.
+An earlier run shared its cores with other work. Two runs on real packets were void there, and four more tests failed that passed in the later run. It also found [a true fault](bugs/verdict-385.md).

@@ -1,3 +1,7 @@
+// Go's runtime faults if the signal finds a thread inside the race detector. See journal/bugs/outside-404.md.
+
+//go:build !race
+
 package main
 
 import (
