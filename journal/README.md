@@ -242,3 +242,4 @@ These were fixed after `df229703`:
 - [outside-323](bugs/outside-323.md): A copy of `up`'s folder wrote to the original network
 - [outside-403](bugs/outside-403.md): The dashboard's test fails for what Chromium's own pages log
 - [outside-404](bugs/outside-404.md): The test of a crash fails now and then under the race detector
+- [stewards-540](bugs/stewards-540.md): `nominate` refused a newcomer that had been started a moment before

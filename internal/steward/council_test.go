@@ -511,3 +511,23 @@ func TestNominateDoesNotCountOnANewcomerThatWouldWaitForADeadSteward(t *testing.
 		t.Error("a change that would stop the ledger is allowed")
 	}
 }
+
+// The guide has the newcomer started and then nominated, and a script does that within milliseconds.
+func TestNominateWaitsForANewcomerThatIsStarting(t *testing.T) {
+	net := prooftest.New(3, 4)
+	newcomer := proof.Steward{Contact: proof.Contact{ID: prooftest.Secret("newcomer").Key()}}
+	net.Genesis.Stewards = net.Genesis.Stewards[:1]
+	asked := 0
+	link := rpctest.NewLink(net.Now.Std(), time.Hour, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+		if to.ID != newcomer.ID {
+			return new(wire.Ledger), 0
+		}
+		if asked++; asked < 4 {
+			return wire.Fail(wire.ErrBusy), 0
+		}
+		return &wire.Waiting{Wait: wire.WaitToBeLetIn}, 0
+	})
+	if err := steward.CheckNomination(link, net.Verifier(), append(slices.Clone(net.Genesis.Stewards), newcomer)); err != nil {
+		t.Error(err)
+	}
+}

@@ -23,6 +23,9 @@ func Serving(l rpc.Link, v *proof.Verifier) (proof.Council, error) {
 	return v.Council(), nil
 }
 
+// askAgain is how often a steward that is not ready is asked. One takes about as long to start on a busy machine.
+const askAgain = 250 * time.Millisecond
+
 // CheckNomination objects to a next council that the serving one could not safely hand over to now.
 // A newcomer waits until it is let in. It must be started before the vote if the next council needs it for a quorum.
 func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
@@ -37,7 +40,7 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 		return fmt.Errorf("nominate: %d of the serving stewards would stay, but %d must; make the change in smaller steps", len(staying), need)
 	}
 	request, ofNewcomers := &wire.AskLedger{AfterReport: math.MaxUint64, WithLevels: true}, new(wire.AskWaiting)
-	for _, s := range next {
+	ask := func(s proof.Steward) {
 		if seat := serving.Seat(s.ID); seat >= 0 {
 			l.Ask(serving[seat].Contact, request, council.Timeout)
 		} else {
@@ -46,15 +49,25 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 	}
 	var caughtUp int
 	running := candidates{faults: serving.Faults(), next: next}
-	for until := l.Now().Add(council.Timeout); (caughtUp < need || running.able() < running.needed()) && l.Waiting() > 0; {
-		a, ok := l.Next(until)
+	unheard, round := slices.Clone(next), l.Now()
+	for until := round.Add(council.Timeout); (caughtUp < need || running.able() < running.needed()) && l.Waiting()+len(unheard) > 0; {
+		a, ok := l.Next(round)
 		if !ok {
-			break
+			if l.Err() != nil || !round.Before(until) {
+				break
+			}
+			for _, s := range unheard {
+				ask(s)
+			}
+			unheard, round = nil, l.Now().Add(askAgain)
+			continue
 		}
 		switch stays := serving.Seat(a.From.ID) >= 0; {
 		case a.Request != request && a.Request != ofNewcomers:
-		case stays && a.Err == nil && isStalled(a.Reply, v.Genesis()): // it answers, but takes no part
-		case stays && a.Err == nil:
+		case a.Err != nil: // it may have been started a moment ago
+			unheard = append(unheard, next[next.Seat(a.From.ID)])
+		case stays && isStalled(a.Reply, v.Genesis()): // it answers, but takes no part
+		case stays:
 			caughtUp++
 			report := new(wire.LevelReport)
 			if ledger, ok := a.Reply.(*wire.Ledger); ok && ledger.Levels != nil {
@@ -65,7 +78,7 @@ func CheckNomination(l rpc.Link, v *proof.Verifier, next proof.Council) error {
 			if !moves(serving, next, a.From.ID) || serving.Faults() == 0 && next.Faults() == 0 {
 				running.programs = append(running.programs, report.Runs)
 			}
-		case !stays && a.Err == nil: // it has the key, has opened its folder, and has lately found room
+		default: // it has the key, has opened its folder, and has lately found room
 			if waiting, ok := a.Reply.(*wire.Waiting); ok {
 				running.programs = append(running.programs, waiting.Runs)
 				if waiting.Wait == wire.WaitToBeLetInForgetful {
@@ -123,12 +136,16 @@ func (c *candidates) able() int {
 
 // watchRoom tries the disk of a newcomer, which writes nothing while it waits to be let in, so that no nomination counts on a full one.
 func (s *steward) watchRoom() {
-	for running := true; running; running = s.sleep(s.timing.Heartbeat.Std()) {
-		if !s.isNewcomer() || comet.HasRoom(s.Dir) {
-			s.roomFound.Store(new(time.Now()))
-		} else {
-			s.roomFound.Store(nil)
-		}
+	for s.sleep(s.timing.Heartbeat.Std()) {
+		s.tryRoom()
+	}
+}
+
+func (s *steward) tryRoom() {
+	if !s.isNewcomer() || comet.HasRoom(s.Dir) {
+		s.roomFound.Store(new(time.Now()))
+	} else {
+		s.roomFound.Store(nil)
 	}
 }
 

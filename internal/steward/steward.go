@@ -156,6 +156,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 		defer c.Metrics.Unregister(s.metrics)
 	}
+	s.tryRoom() // or its first answers would say that its disk is full
 	node.Serve(c.WrapHandler(s))
 	c.Log.Info("steward started", "id", identity.Key().Short(), "addrs", node.Addrs(), "consensus", s.ConsensusListen)
 
