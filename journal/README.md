@@ -85,8 +85,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-5](bugs/writes-5.md): A silent member can hold up conditional writes to a block on which a revocation cut a write short
 - [writes-12](bugs/writes-12.md): A silent member can hold up a prune behind a write that ran into the quota at only one or two members
 - [writes-43](bugs/writes-43.md): Two liars can lure a write that keeps losing races at one or two members
-- [writes-63](bugs/writes-63.md): Two liars can keep a write from a member that has just moved far away
-- [writes-71](bugs/writes-71.md): Two liars can spend a write's wait for a term on searches
 - [store-113](bugs/store-113.md): A peer whose disk has no free byte cannot release its copies, so `leave` does not end
 - [store-100](bugs/store-100.md): With no free inodes, compaction cannot free the files written since the index was last saved
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
@@ -243,3 +241,5 @@ These were fixed after `df229703`:
 - [outside-403](bugs/outside-403.md): The dashboard's test fails for what Chromium's own pages log
 - [outside-404](bugs/outside-404.md): The test of a crash fails now and then under the race detector
 - [stewards-540](bugs/stewards-540.md): `nominate` refused a newcomer that had been started a moment before
+- [writes-63](bugs/writes-63.md): Two liars can keep a write from a member that has just moved far away
+- [writes-71](bugs/writes-71.md): Two liars can spend a write's wait for a term on searches

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -408,9 +407,6 @@ func TestLiarsCannotSpendAWritesTimeOnSearches(t *testing.T) {
 // An honest member that the client has reached nearby moves far away, and its old port is closed.
 // Two liars refuse to vote, and give its old address. It answers every search at the new one.
 func TestAWriteFindsAMemberThatHasMovedFarAway(t *testing.T) {
-	if knownbug.Open(t, "writes-63", "at a distance of .* too few members could take part") {
-		return
-	}
 	for far := 700 * time.Millisecond; far <= 1500*time.Millisecond; far += 25 * time.Millisecond {
 		c := newLiveCohort(t)
 		c.save(t, "atlas", []byte("first edition"))
@@ -498,9 +494,6 @@ func TestAWritesSearchesDoNotGrowWithItsPatience(t *testing.T) {
 
 // The term opens at the honest members after six of the write's ten seconds.
 func TestLiarsCannotSpendTheWaitForATermOnSearches(t *testing.T) {
-	if knownbug.Open(t, "writes-71", "too few members could take part") {
-		return
-	}
 	c, client := disputedSlowLiar(t, nil)
 	for seat := range 5 {
 		c.fronts[c.id(seat)] = func(request wire.Message, honest func() wire.Message, respond func(wire.Message)) {

@@ -84,6 +84,8 @@ type call struct {
 	search     *search               // for a newer route; nil until there is a reason to look for one
 	parked     []rpc.Answer          // from leads that no charter seats yet
 
+	absences absences
+
 	setbacks  int // rounds that ended with members unheard
 	following int // members being asked for a newer charter
 }
@@ -152,7 +154,8 @@ func (c *call) takeLate(a rpc.Answer) bool {
 	if !rpc.Is[*wire.Locate](a.Request) {
 		return false
 	}
-	if seat := c.route.Charter.Seat(a.From.ID); a.Err == nil && seat >= 0 && !c.route.hasReached(c.route.Contact(seat)) {
+	if seat := c.route.Charter.Seat(a.From.ID); a.Err == nil && seat >= 0 &&
+		(!c.route.hasReached(c.route.Contact(seat)) || c.route.seatAt(a.From) < 0 && c.absences.excuse(a.From.ID)) {
 		addrs := slices.Clone(c.route.Addrs)
 		addrs[seat] = a.From.Addrs
 		c.route = c.readdress(c.route, addrs)
@@ -160,6 +163,28 @@ func (c *call) takeLate(a rpc.Answer) bool {
 		c.search.reach(a.From)
 	}
 	return true
+}
+
+// Absences are the members that a write has failed to reach where they used to answer. Each may be moved by one late answer.
+// A new address ends the round that is under way, so liars who could do that again and again would stop a write.
+type absences map[proof.Key]bool // true once it has been moved
+
+func (as *absences) note(member proof.Key) {
+	if *as == nil {
+		*as = make(absences)
+	}
+	if _, noted := (*as)[member]; !noted {
+		(*as)[member] = false
+	}
+}
+
+// excuse reports whether a member may be moved, and counts that as done.
+func (as absences) excuse(member proof.Key) bool {
+	moved, noted := as[member]
+	if noted {
+		as[member] = true
+	}
+	return noted && !moved
 }
 
 // sleep waits for d, and discards all answers but those that show where a member is.

@@ -145,6 +145,7 @@ type refusals struct {
 
 func (rs *refusals) add(w *write, a rpc.Answer) {
 	if errors.Is(a.Err, rpc.ErrUnreachable) {
+		w.absences.note(a.From.ID)
 		return
 	}
 	rs.spoken++

@@ -55,7 +55,7 @@ func (w *write) awaitTurn() error {
 		}
 		turn := w.route.termWait.turn(w.link.Now())
 		if turn%8 == 5 || turn > 0 && w.route.found() < w.genesis.Threshold {
-			w.relocate()
+			w.checkAddresses()
 		}
 		if turn > 0 {
 			return nil
