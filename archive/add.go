@@ -36,7 +36,7 @@ type AddOptions struct {
 	// 0.8 MiB after one small change. Set it when files cannot be restored after an ordinary add. See journal/archive.md for those
 	// figures; no entry covers the choice.
 	Resend bool
-	// Replace lets the tree take the place of a block, and lets an empty tree or a lone file take that of a folder with files. It gains
+	// Replace lets the tree take the place of a block, and lets an empty or partly unmounted tree or a lone file take that of a folder with files. It gains
 	// no speed. It is off because those are what a mistyped name and a disk that is not mounted look like. Set it when you mean one of
 	// them. See journal/replacing.md.
 	Replace bool
@@ -90,6 +90,8 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	}
 	if !o.Replace {
 		if err := a.checkReplacement(ctx, name, last, total, tree.lone != ""); err != nil {
+			return nil, err
+		} else if err := a.checkMounted(ctx, name, last, tree.empty); err != nil {
 			return nil, err
 		}
 	}

@@ -22,7 +22,9 @@ type diskTree struct {
 	// If the tree is a lone file, lone is its name in root, and alias the name that it is stored under.
 	lone, alias string
 
-	unkept unkeptFinder // filled by measure
+	// These are filled by measure.
+	unkept unkeptFinder
+	empty  []emptyFolder
 }
 
 func openTree(at string, exclude []string) (*diskTree, error) {
@@ -147,7 +149,9 @@ func (t *diskTree) measure(ctx context.Context) (total Counts, err error) {
 		if info.IsDir() || info.Mode().Type() == fs.ModeSymlink {
 			total.FoldersAndLinks++
 		}
-		if !info.Mode().IsRegular() {
+		if info.IsDir() {
+			return t.noteIfEmpty(in, info.Name(), at)
+		} else if !info.Mode().IsRegular() {
 			return nil
 		}
 		total.add(Entry{Size: info.Size()}, 1)

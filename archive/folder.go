@@ -178,6 +178,15 @@ func (f *Folder) source(ctx context.Context) source {
 	}
 }
 
+// remembering returns s with a small cache of its own.
+func (s source) remembering(ctx context.Context) source {
+	cache, fetch := NewCache(windowBytes), s.fetch
+	s.cached, s.fetch = true, func(b blob) ([]byte, error) {
+		return cache.load(ctx, cacheKey{ChunkID: b.ChunkID}, func() ([]byte, error) { return fetch(b) })
+	}
+	return s
+}
+
 // List yields the entries of dir in order of name. An error is the last thing it yields.
 func (f *Folder) List(ctx context.Context, dir Entry) iter.Seq2[Entry, error] {
 	if f.root == nil {
@@ -203,11 +212,7 @@ func (f *Folder) Walk(ctx context.Context, visit func(Entry) error) error {
 
 func (f *Folder) walk(ctx context.Context, w walk, dir Entry) error {
 	if f.root == nil {
-		// Its listings are read once to count them, and then again.
-		cache, fetch := NewCache(windowBytes), w.source.fetch
-		w.source.cached, w.source.fetch = true, func(b blob) ([]byte, error) {
-			return cache.load(ctx, cacheKey{ChunkID: b.ChunkID}, func() ([]byte, error) { return fetch(b) })
-		}
+		w.source = w.source.remembering(ctx) // its listings are read once to count them, and then again
 	}
 	m, err := f.bounded(w.source)
 	if err != nil {

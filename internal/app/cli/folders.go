@@ -168,7 +168,7 @@ type addCommand struct {
 	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out what matches, as in .gitignore: '*.tmp' or 'cache/' at any depth, '/build' from the top, '**/old/*.{key,pem}'. A path that leads into DIR works too. If a pattern can mean two things, nothing is added. May be repeated."`
 	DryRun  bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
 	Resend  bool     `help:"Upload everything, even what the network says it has."`
-	Replace bool     `help:"Go ahead even if the name holds a block, or if an empty folder or one file would take the place of a folder with files."`
+	Replace bool     `help:"Go ahead even if the name holds a block, or if an empty or partly unmounted folder, or one file, would take the place of a folder with files."`
 	// MendList ends the gap on the list of folders, and the warnings that come with it. The gain was not measured. It is off
 	// because only the owner knows whether the list is whole: when every add erased the gap, ls left out saved folders with no
 	// warning. Give it with the last of the folders that you add again after a write-off. See journal/bugs/archive-8.md.
