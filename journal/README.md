@@ -48,7 +48,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without`, the ledger forgets what was agreed since, and an epoch can be signed twice
 - [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
-- [reads-476](bugs/reads-476.md): A home of `7df0df12` that lost its `floors` before the upgrade does not miss them
 - [repair-474](bugs/repair-474.md): Three liars can hide a loss from members whose disks are full
 - [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy, and can miss a holder that has been back for under a minute
 - [store-477](bugs/store-477.md): A store whose index was lost before its first upgrade can report a pruned revision as lost
@@ -243,3 +242,4 @@ These were fixed after `df229703`:
 - [writes-63](bugs/writes-63.md): Two liars can keep a write from a member that has just moved far away
 - [writes-71](bugs/writes-71.md): Two liars can spend a write's wait for a term on searches
 - [archive-473](bugs/archive-473.md): `add` saves a partly unmounted tree as if its files had been deleted
+- [reads-476](bugs/reads-476.md): A home of `7df0df12` that lost its `floors` before the upgrade does not miss them

@@ -54,4 +54,4 @@ A program older than this format refuses a file that has been sorted.
 
 A damaged file was an error, but a missing one was made anew, and the error for damage even advised deleting it. A home that had just refused an old revision then returned it.
 An empty file, `has-floors`, is now made after the floors, and a home that has it without them exits with 2 until `reset-floors` is run. That command keeps the old file under another name.
-We did not go by the other files of a home: `routes` may be deleted at any time, and a key with a genesis is how a backup is meant to come back. So a home whose floors were deleted before its first use by this release is not noticed, and nor is an older copy of the file.
+A `routes` file [counts too](bugs/reads-476.md), for the homes of `7df0df12`. A key with a genesis does not, since that is how a backup is meant to come back. An older copy of the floors is not noticed.

@@ -52,7 +52,11 @@ func (cmd *reseedCommand) Run(ctx context.Context, g *globals) (err error) {
 		return err
 	}
 	genesis.Seeds = slices.Concat(given, withNamesFrom(published, genesis.Seeds), genesis.Seeds)
-	network, err := client.Dial(client.Config{Genesis: genesis, RouteCache: home.RoutesPath(dir)})
+	config := client.Config{Genesis: genesis}
+	if _, err := os.Stat(home.RoutesPath(dir)); err == nil { // it makes none, since routes show that a home has had floors
+		config.RouteCache = home.RoutesPath(dir)
+	}
+	network, err := client.Dial(config)
 	if err != nil {
 		return err
 	}

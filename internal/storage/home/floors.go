@@ -16,9 +16,10 @@ func floorsTracePath(dir string) string { return filepath.Join(dir, "has-floors"
 
 // OpenFloors returns the floors of a home, waiting as [floors.OpenWithin] does. It makes them only if the home has never had any.
 func OpenFloors(dir string, patience time.Duration) (*floors.Floors, error) {
-	// The trace is made after the floors, so it is looked for before them.
+	// The trace and the routes are made after the floors, so they are looked for before them. A home of 7df0df12 has no trace.
 	_, noTrace := os.Stat(floorsTracePath(dir))
-	if _, err := os.Stat(FloorsPath(dir)); noTrace == nil && errors.Is(err, fs.ErrNotExist) {
+	_, noRoutes := os.Stat(RoutesPath(dir))
+	if _, err := os.Stat(FloorsPath(dir)); (noTrace == nil || noRoutes == nil) && errors.Is(err, fs.ErrNotExist) {
 		return nil, floors.Damaged(FloorsPath(dir), errors.New("it is missing"))
 	}
 	f, err := floors.OpenWithin(FloorsPath(dir), patience)

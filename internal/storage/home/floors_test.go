@@ -7,15 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // A home of 7df0df12 has floors, but not the file that says so.
 func TestFloorsThatWereDeletedBeforeAnUpgradeAreMissed(t *testing.T) {
-	if knownbug.Open(t, "reads-476", "the home has lost its floors, and opens with none") {
-		return
-	}
 	dir := t.TempDir()
 	f, err := OpenFloors(dir, time.Minute)
 	if err != nil {
