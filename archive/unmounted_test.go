@@ -32,7 +32,7 @@ func TestATreeThatIsPartlyUnmountedDoesNotReplaceItsFolder(t *testing.T) {
 
 	check(t, os.Remove(mounted+"/media/disk/scans"))
 	check(t, os.Chtimes(mounted+"/media/disk", time.Time{}, time.Unix(1e9, 0))) // as rsync would
-	if f := add(t, a, mounted, "tree"); f.Files != 1 {
+	if f, _ := add(t, a, mounted, "tree"); f.Files != 1 {
 		t.Errorf("the folder has %d files after one of two was deleted", f.Files)
 	}
 }
