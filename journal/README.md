@@ -100,6 +100,8 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [repair-400](bugs/repair-400.md): A member on a slow line does not catch up while its cohorts are busy
 - [transport-61](bugs/transport-61.md): On busy home lines, repair now and then ends after the lab's deadline
 - [faults-3](bugs/faults-3.md): Reads on real lines take longer than 200 ms at p99
+- [archive-600](bugs/archive-600.md): `wget -c` joins two versions of a file behind a caching proxy
+- [archive-601](bugs/archive-601.md): With `--reject`, `wget` skips files of a broken listing behind a caching proxy
 
 ### No bug
 
@@ -196,8 +198,6 @@ These were fixed after `df229703`:
 - [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
 - [stewards-433](bugs/stewards-433.md): `reseed -o` published the former host name of a seed, and not the new one
 - [archive-434](bugs/archive-434.md): `wget -c` failed on an unchanged `index.html`
-- [archive-435](bugs/archive-435.md): Two flags of `wget` name every copy `NAME?revision=N`
-- [archive-436](bugs/archive-436.md): Adding `photos` empties the mirror of `photos/2020/june`
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored
@@ -243,3 +243,8 @@ These were fixed after `df229703`:
 - [writes-71](bugs/writes-71.md): Two liars can spend a write's wait for a term on searches
 - [archive-473](bugs/archive-473.md): `add` saves a partly unmounted tree as if its files had been deleted
 - [reads-476](bugs/reads-476.md): A home of `7df0df12` that lost its `floors` before the upgrade does not miss them
+- [archive-435](bugs/archive-435.md): Two flags of `wget` name every copy `NAME?revision=N`
+- [archive-436](bugs/archive-436.md): Adding `photos` empties the mirror of `photos/2020/june`
+- [archive-602](bugs/archive-602.md): `wget -r` skipped files after a listing broke off
+- [archive-603](bugs/archive-603.md): A mirror kept a change that had been undone
+- [archive-604](bugs/archive-604.md): `wget -c` joined the files of two folders

@@ -38,9 +38,23 @@ A WebDAV listing has each size and time in it, so there is no request for a sing
 - Of two names that differ only in how an accent is encoded, it copied one and exited with 0. `--no-unicode-normalization` cures it.
 - It prints a refusal's status line and not its body, so the advice is in the status line.
 
+## Versions go in cookies
+
+Most later bugs had one cause: a request follows on from an earlier reply, and does not say which. `wget` resumes a file or a listing with a bare `Range`, and `rclone` gives a file the time from a listing. The code is [`versions.go`](../internal/app/gateway/versions.go).
+
+| option | against it |
+|---|---|
+| Redirect `wget` to `?revision=N` | It shipped first. Two flags put the query in each name, it doubled the requests, and it did not cover listings. |
+| Only refuse bare ranges | A cache takes the range out, and `wget` then skips the start of the whole reply. |
+| **Name the version in a cookie** | `rclone` needs a flag, and a new run of `wget -c` has no cookie. So bare ranges are still judged by the history. |
+
+`wget` fetches one thing at a time, so it has one cookie, which each reply replaces. `rclone` has one for each listing, scoped by its path. Caches pass cookies on, and no name depends on them.
+
+We also tried to replace the double slash in the link to a stored `index.html` with a `;parameter`. `wget` knows those only for FTP, and put it in the name.
+
 ## What is left
 
 `rclone` 1.60 writes a changed file over the mirror's old copy, and removes the file if that download breaks. It then exits with an error, and the next run fetches the file.
 A gateway reads a file of up to 1 MiB whole before it answers. For a larger one, or a gateway that dies in the middle, no server can prevent this. We had overlooked that until the test cut a download short. So the command that we give has `--backup-dir`, which moves the old copy aside first.
 
-A change that keeps the size and the second [is missed](bugs/archive-427.md). [archive-420](bugs/archive-420.md) to [archive-426](bugs/archive-426.md) tell what else `rclone` and `wget` need of a gateway.
+A change that keeps the size and the second [is missed](bugs/archive-427.md). Behind a cache, `wget` is not safe with [`-c`](bugs/archive-600.md) or [`--reject`](bugs/archive-601.md). [archive-420](bugs/archive-420.md) to [archive-426](bugs/archive-426.md) tell what else `rclone` and `wget` need of a gateway.

@@ -10,7 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,12 +65,83 @@ func (n *network) behind(t *testing.T, serve func(w http.ResponseWriter, r *http
 	return proxy.URL + n.files()
 }
 
+// asItIs and asACache are ways to pass a request on. A cache such as nginx asks for the whole, whatever part its caller wants.
+func asItIs(*http.Request)     {}
+func asACache(r *http.Request) { r.Header.Del("Range") }
+
+// addMeanwhile is addTree for another goroutine than the test's.
+func (n *network) addMeanwhile(t *testing.T, dir, name string) {
+	if err := lanternpost(n.Home, nil, "add", dir, name, "--json").decode(new(any)); err != nil {
+		t.Error(err)
+	}
+}
+
+// breakingOnce returns a folder's address behind a proxy. At the first body that is chosen, that saves the next files, and sends only half.
+func (n *network) breakingOnce(t *testing.T, name string, next texts, passOn func(*http.Request), chosen func(body string) bool) (string, *atomic.Bool) {
+	source, broken := next.write(t), new(atomic.Bool)
+	return n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
+		reply := httptest.NewRecorder()
+		passOn(r)
+		gateway.ServeHTTP(reply, r)
+		maps.Copy(w.Header(), reply.Header())
+		w.WriteHeader(reply.Code)
+		if chosen(reply.Body.String()) && !broken.Swap(true) {
+			n.addMeanwhile(t, source, name)
+			reply.Body.Truncate(reply.Body.Len() / 2)
+		}
+		w.Write(reply.Body.Bytes())
+	}) + name, broken
+}
+
 func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 	onlyIfLong(t)
 	n := startNetwork(t, 7)
 	for _, program := range []string{"wget", "rclone", "rclone-without-flags"} {
 		t.Run("a file changes under "+program, func(t *testing.T) { fileChangesInABrokenDownload(t, n, program) })
 	}
+	t.Run("a file changes under wget behind a cache", func(t *testing.T) {
+		n.addTree(t, texts{"disk": "AAAA"}.write(t), "cached")
+		address, broken := n.breakingOnce(t, "cached", texts{"disk": "BBBB"}, asACache, func(body string) bool { return body == "AAAA" })
+		dir := t.TempDir()
+		err := runCopier(wgetCommand(address, dir, "-r")...)
+		if got := readTexts(t, dir)["disk"]; !broken.Load() || err == nil && got != "AAAA" && got != "BBBB" {
+			t.Errorf("wget ends with %v, and the copy has %q; the download broke: %v", err, got, broken.Load())
+		}
+	})
+	t.Run("a listing breaks", func(t *testing.T) { listingBreaks(t, n, "rows", true, asItIs) })
+	t.Run("a rejected listing breaks", func(t *testing.T) { listingBreaks(t, n, "same-rows", false, asItIs, "--reject", "index.html*") })
+	t.Run("a listing breaks behind a cache", func(t *testing.T) { listingBreaks(t, n, "cached-rows", true, asACache) })
+	t.Run("a change is undone", func(t *testing.T) { changeIsUndone(t, n) })
+	t.Run("two folders have a subfolder", func(t *testing.T) { subfolderIsInTwoFolders(t, n) })
+	t.Run("wget continues a path that was taken over", func(t *testing.T) {
+		n.addTree(t, texts{"disk": "AAAA"}.write(t), "images/old")
+		n.addTree(t, texts{"old/disk": "BBBB"}.write(t), "images")
+		dir := texts{"disk": "AA"}.write(t)
+		err := runCopier("wget", "-c", "-P", dir, n.Gateway+n.files()+"images/old/disk")
+		if got := readTexts(t, dir)["disk"]; err == nil || got != "AA" {
+			t.Errorf("wget ends with %v, and the copy has %q", err, got)
+		}
+	})
+	t.Run("wget keeps the stored names", func(t *testing.T) {
+		files := texts{"a.txt": "a", "a b/index.html": `<a href="../a.txt">a</a>`}
+		n.addTree(t, files.write(t), "names")
+		for _, flag := range []string{"--trust-server-names", "--content-disposition"} {
+			dir := t.TempDir()
+			must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"names", dir, "-r"), flag)...))
+			got := readTexts(t, dir)
+			if delete(got, "index.html"); !maps.Equal(got, files) {
+				t.Errorf("with %s the copy has %.40q", flag, got)
+			}
+		}
+	})
+	t.Run("wget converts links", func(t *testing.T) {
+		n.addTree(t, texts{"a.html": `<a href="a%20b/index.html">b</a><a href="c/">c</a>`, "a b/index.html": "b", "c/index.html": "c"}.write(t), "linked")
+		dir := t.TempDir()
+		must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"linked", dir, "-r"), "-k")...))
+		if got := readTexts(t, dir)["a.html"]; got == "" || strings.Contains(got, n.Gateway) {
+			t.Errorf("the page holds %q", got)
+		}
+	})
 	t.Run("parts of files", func(t *testing.T) {
 		n.addTree(t, texts{"same": "0123", "changed": "0123"}.write(t), "parts")
 		n.addTree(t, texts{"same": "0123", "changed": "4567", "new": "0123"}.write(t), "parts")
@@ -116,6 +189,21 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 			}
 		}
 	})
+	t.Run("wget reads its own copy of an index page", func(t *testing.T) {
+		site := texts{"posts/one/index.html": `<a href="../../z.txt">z</a>`, "z.txt": "z"}
+		n.addTree(t, site.write(t), "kept")
+		for _, flag := range []string{"-nc", "-N"} {
+			dir := t.TempDir()
+			for range 2 {
+				must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"kept", dir, "-r"), flag, "--no-if-modified-since", "--default-page=.listing.html")...))
+			}
+			got := readTexts(t, dir)
+			maps.DeleteFunc(got, func(name, _ string) bool { return strings.HasSuffix(name, ".listing.html") })
+			if !maps.Equal(got, site) {
+				t.Errorf("with %s the copy has %.60q", flag, got)
+			}
+		}
+	})
 	t.Run("wget continues a whole index page", func(t *testing.T) {
 		n.addTree(t, texts{"posts/index.html": "posts"}.write(t), "blog")
 		dir := t.TempDir()
@@ -152,21 +240,8 @@ func fileChangesInABrokenDownload(t *testing.T, n *network, program string) {
 	const size = 100_000
 	before, after := texts{"disk": strings.Repeat("A", size)}, texts{"disk": strings.Repeat("B", size)}
 	n.addTree(t, before.write(t), program)
-	next, dir := after.write(t), t.TempDir()
-	var broken atomic.Bool
-	address := n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
-		reply := httptest.NewRecorder()
-		gateway.ServeHTTP(reply, r)
-		maps.Copy(w.Header(), reply.Header())
-		w.WriteHeader(reply.Code)
-		if reply.Body.Len() == size && !broken.Swap(true) {
-			if err := lanternpost(n.Home, nil, "add", next, program, "--json").decode(new(any)); err != nil {
-				t.Error(err)
-			}
-			reply.Body.Truncate(size / 2)
-		}
-		w.Write(reply.Body.Bytes())
-	}) + program
+	dir := t.TempDir()
+	address, broken := n.breakingOnce(t, program, after, asItIs, func(body string) bool { return len(body) == size })
 	err := runCopier(map[string][]string{
 		"wget":                 wgetCommand(address, dir, "-r"),
 		"rclone":               append(n.mirrorCommand(address, dir, t.TempDir()), "--retries", "2"),
@@ -205,26 +280,90 @@ func TestAMirrorFollowsAFileThatBecomesAFolder(t *testing.T) {
 	}
 }
 
-func TestWgetKeepsTheStoredNamesWhenItTrustsTheServer(t *testing.T) {
-	onlyIfLong(t)
-	if knownbug.Open(t, "archive-435", `the copy has .*a\.txt\?revision=`) {
-		return
+// The first listing breaks half way. If the rows move, the owner has removed enough by then for later ones to come before the break.
+func listingBreaks(t *testing.T, n *network, name string, rowsMove bool, passOn func(*http.Request), flags ...string) {
+	files := texts{}
+	for i := range 40 {
+		files[fmt.Sprintf("file-%02d", i)] = "x"
 	}
-	n, dir := startNetwork(t, 7), t.TempDir()
-	n.addTree(t, texts{"a.txt": "a"}.write(t), "names")
-	must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"names", dir, "-r"), "--trust-server-names")...))
-	if got := readTexts(t, dir); got["a.txt"] != "a" {
-		t.Errorf("the copy has %.40q", got)
+	source, dir := files.write(t), t.TempDir()
+	if rowsMove {
+		must(t, os.Symlink(strings.Repeat("t", 250), filepath.Join(source, "a-link")))
+	}
+	n.addTree(t, source, name)
+	address, broken := n.breakingOnce(t, name, files, passOn, func(body string) bool { return strings.Contains(body, "<table>") })
+	argv := append(wgetCommand(address, dir, "-r"), flags...)
+	if runCopier(argv...) != nil {
+		must(t, runCopier(argv...))
+	}
+	got := readTexts(t, dir)
+	maps.DeleteFunc(got, func(name, _ string) bool { return strings.HasPrefix(name, "index.html") })
+	if !broken.Load() {
+		t.Error("no listing broke")
+	} else if !maps.Equal(got, files) {
+		t.Errorf("wget succeeds with %d files of %d", len(got), len(files))
 	}
 }
 
-func TestAMirrorOfASubfolderKeepsToItsFolder(t *testing.T) {
+// The owner saves other bytes between the listing and the download, and later restores the file with its time.
+func changeIsUndone(t *testing.T, n *network) {
+	files, dir := texts{"top": "top", "a b/state": "right"}, t.TempDir()
+	n.addTree(t, files.write(t), "undone")
+	mistake := texts{"top": "TOP", "a b/state": "wrong"}.write(t)
+	var once sync.Once
+	address := n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/state") {
+			once.Do(func() { n.addMeanwhile(t, mistake, "undone") })
+		}
+		gateway.ServeHTTP(w, r)
+	})
+	must(t, runCopier(n.mirrorCommand(address+"undone", dir, t.TempDir())...))
+	n.addTree(t, files.write(t), "undone")
+	n.wantMirrored(t, "undone", dir, files)
+}
+
+func subfolderIsInTwoFolders(t *testing.T, n *network) {
+	inner, outer, dir := texts{"a": "inner"}, texts{"b": "outer"}, t.TempDir()
+	n.addTree(t, texts{"june/a": "inner"}.write(t), "films/2020")
+	n.wantMirrored(t, "films/2020/june", dir, inner)
+	n.addTree(t, texts{"2020/june/b": "outer"}.write(t), "films")
+	err := runCopier(n.mirrorCommand(n.Gateway+n.files()+"films/2020/june", dir, t.TempDir())...)
+	if got := readTexts(t, dir); err == nil || !strings.Contains(err.Error(), "409 Conflict") || !maps.Equal(got, inner) {
+		t.Errorf("rclone ends with %v, and leaves %v", err, got)
+	}
+	for name, want := range map[string]texts{"films/2020": inner, "films": outer} {
+		dir := t.TempDir()
+		argv := n.mirrorCommand(n.Gateway+n.files()+name, dir, t.TempDir())
+		argv[slices.Index(argv, ":webdav:")] += strings.TrimPrefix("films/2020/june", name+"/")
+		must(t, runCopier(argv...))
+		if got := readTexts(t, dir); !maps.Equal(got, want) {
+			t.Errorf("the mirror of the path in %s has %v, want %v", name, got, want)
+		}
+	}
+}
+
+func TestWgetContinuesNoOtherVersionBehindACache(t *testing.T) {
 	onlyIfLong(t)
-	if knownbug.Open(t, "archive-436", "the mirror of photos/2020/june has .*outer.*, want .*inner") {
+	if knownbug.Open(t, "archive-600", `wget succeeds, and the copy has "AABB"`) {
 		return
 	}
-	n := startNetwork(t, 7)
-	n.addTree(t, texts{"june/a": "inner"}.write(t), "photos/2020")
-	n.addTree(t, texts{"2020/june/b": "outer"}.write(t), "photos")
-	n.wantMirrored(t, "photos/2020/june", t.TempDir(), texts{"a": "inner"})
+	n, dir := startNetwork(t, 7), texts{"disk": "AA"}.write(t)
+	n.addTree(t, texts{"disk": "AAAA"}.write(t), "images")
+	n.addTree(t, texts{"disk": "BBBB"}.write(t), "images")
+	address := n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
+		asACache(r)
+		gateway.ServeHTTP(w, r)
+	})
+	err := runCopier("wget", "-c", "-P", dir, address+"images/disk")
+	if got := readTexts(t, dir)["disk"]; err == nil && got != "BBBB" {
+		t.Errorf("wget succeeds, and the copy has %q", got)
+	}
+}
+
+func TestWgetSkipsNoFileOfARejectedListingBehindACache(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.Open(t, "archive-601", `wget succeeds with \d+ files of 40`) {
+		return
+	}
+	listingBreaks(t, startNetwork(t, 7), "rows", false, asACache, "--reject", "index.html*")
 }

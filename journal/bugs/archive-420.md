@@ -8,8 +8,8 @@ Status: fixed. Listed as `gateway/2` and `gateway/8`.
 
 **Cause.** Both send a `Range` with no condition, and the gateway served each from the newest revision.
 
-**Fix.** `wget` is redirected to the file in one revision, and resumes there. `rclone` goes back to the first address, so the documented command has it fetch files whole. Either gets 412 for a range without a condition, unless the folder's whole history has no other bytes at that path.
+**Fix.** `wget` was redirected to the file in one revision, until [archive-435](archive-435.md) put a cookie in the place of that. `rclone` goes back to the first address, so the documented command has it fetch files whole. Either gets 412 for a range without a condition, unless the folder's whole history has no other bytes at that path.
 
-**Cost.** `wget` makes two requests for a file. `rclone` starts a broken download again, and uses one stream. `wget -c`, and ranged reads by `rclone`, fail on a file that has ever changed, and in a folder that was pruned or has over 64 revisions. Each such range reads the history.
+**Cost.** `rclone` starts a broken download again, and uses one stream. `wget -c`, and ranged reads by `rclone`, fail on a file that has ever changed, and in a folder that was pruned or has over 64 revisions. Each such range reads the history.
 
 **Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

@@ -1,6 +1,6 @@
 # archive-436: Adding `photos` empties the mirror of `photos/2020/june`
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent test of the fixes to mirrors and seeds.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** [archive-421](archive-421.md) tries only the whole `Referer` as a folder's name.
 
-**Fix.** None yet. To try its prefixes, longest first, would instead empty a mirror of that path in `photos` when `photos/2020` is added.
+**Fix.** A mirror whose URL is a path in two folders gets 409, since to prefer either would empty a mirror of the other. The documented way to mirror a subfolder ends the URL with the folder's name, and puts the path after `:webdav:`.
 
-**Cost.** None so far.
+**Cost.** Such a mirror fails until its command is changed. Each request of a mirror whose URL is a subfolder reads a manifest for each segment.
 
-**Test.** `TestAMirrorOfASubfolderKeepsToItsFolder` in `e2e/outside`, with `-long`, which is expected to fail.
+**Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

@@ -6,17 +6,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"path"
 	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/archive"
-	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// This file keeps rclone and wget from making wrong copies. Both ask for parts of a file without
-// saying of which version, and neither reads the headers that cast doubt on an answer. See journal/mirrors.md.
+// This file tells rclone and wget from other callers, and finds what their addresses stand for. See journal/mirrors.md.
 
 // indexPage is the name under which wget saves a listing.
 const indexPage = "index.html"
@@ -25,6 +22,9 @@ const indexPage = "index.html"
 func isRclone(r *http.Request) bool {
 	return strings.HasPrefix(r.UserAgent(), "rclone/") || r.Method == http.MethodGet && r.Header["Depth"] != nil
 }
+
+// mayBeRclone is for a PROPFIND, with which rclone sends a Referer under any user agent.
+func mayBeRclone(r *http.Request) bool { return isRclone(r) || r.Referer() != "" }
 
 func isWget(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Wget/") }
 
@@ -52,65 +52,37 @@ func (g *gateway) keepToMirrored(r *http.Request, a *archive.Archive, segments [
 	if n <= 2 {
 		return segments, nil
 	}
-	name := strings.Join(segments[1:n], "/")
-	if proof.CheckName(name) != nil {
-		return segments, nil
+	if name := strings.Join(segments[1:n], "/"); proof.CheckName(name) == nil {
+		_, err := g.heads.join(headKey{a, name, terms{strict: true}}).wait()
+		if err = refuseIfInDoubt(err); !notFound(err) {
+			return slices.Concat(segments[:1], []string{name}, segments[n:]), err
+		}
 	}
-	_, err := g.heads.join(headKey{a, name, terms{strict: true}}).wait()
-	if err = refuseIfInDoubt(err); notFound(err) {
-		return segments, nil
-	}
-	return slices.Concat(segments[:1], []string{name}, segments[n:]), err
+	return segments, g.checkInOneFolder(r.Context(), a, segments[1:n])
 }
 
-var errUnsafeRange = errors.New("this file may have changed, and the request does not say of which version it wants a part; " +
-	"fetch it whole, or name a revision. For rclone, give --multi-thread-streams 0 --low-level-retries 1")
+var errAmbiguous = errors.New("two folders have this path; end the mirror's URL with the name of one, and put the rest after :webdav:")
 
-// checkRange refuses a part of a file to a program that could join it to a part of another version.
-// That is ruled out only if the folder's whole history, which must fit in a page, has no other bytes at the path.
-func (g *gateway) checkRange(r *http.Request, collection string, p place) error {
-	if r.Header["Range"] == nil || r.Header["If-Range"] != nil || r.Header["If-Match"] != nil {
-		return nil
-	} else if isWget(r) && p.file.Name() == indexPage && r.Header.Get("Range") != fmt.Sprintf("bytes=%d-", p.file.Size) {
-		return errUnsafeRange // what it has so far may be a listing, to which nothing must be appended
-	}
-	c, err := g.collection(collection)
+// checkInOneFolder refuses a path that two folders have, since nothing says which of them a mirror has followed so far.
+func (g *gateway) checkInOneFolder(ctx context.Context, a *archive.Archive, segments []string) error {
+	splits, err := allSplits(ctx, a, segments)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
-	defer cancel()
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	history, err := c.LogWith(ctx, p.folder.Name, client.LogOptions{Long: func(context.Context) { giveUp(errUnsafeRange) }})
-	if context.Cause(ctx) == errUnsafeRange {
-		return errUnsafeRange
-	} else if err != nil {
-		return err
-	}
-	for _, b := range history {
-		if !history[0].Fresh || b.ListGap || b.Forked || !b.Proof.Proposal.KeepFrom.IsZero() {
-			return errUnsafeRange
-		} else if b.Deleted || b.Revision == p.folder.Block.Revision {
-			continue
-		}
-		read := g.heads.join(headKey{p.key.archive, p.folder.Name, terms{revision: b.Revision}})
-		switch old, err := g.follow(r.Context(), p.key.archive, read, split{path: p.key.path}); {
-		case err != nil && !notFound(err):
+	var found *split
+	for i, read := range g.readAll(a, splits, terms{strict: true}) {
+		_, err := g.follow(ctx, a, read, splits[i])
+		switch err = refuseIfInDoubt(err); {
+		case notFound(err):
+		case err != nil:
 			return err
-		case old.folder == nil, err == nil && old.file.Tag() != p.file.Tag():
-			return errUnsafeRange
+		case found == nil:
+			found = &splits[i]
+		case found.path != splits[i].path: // or else it is an alias, which yields to the name itself
+			return fmt.Errorf("%w (they are %q and %q)", errAmbiguous, found.name, splits[i].name)
 		}
 	}
 	return nil
-}
-
-// sendToRevision redirects wget to a file's address in one revision, which is where it resumes if the download breaks.
-// It still names its copy after the address that it asked for.
-func sendToRevision(w http.ResponseWriter, address string, p place) {
-	w.Header()["Cache-Control"] = cacheNever
-	w.Header().Set("Location", address+"?revision="+p.folder.Block.Revision.String())
-	w.WriteHeader(http.StatusFound)
 }
 
 // linkForWget returns a link to a file. wget saves a listing over any index.html that a stored page has led it to,
@@ -122,13 +94,29 @@ func linkForWget(name string) string {
 	return link(name)
 }
 
-// undoLinkForWget returns a request's segments without the slash that linkForWget has added, and the file's own address.
-// For such a link that is taken from the Referer, since a proxy may have merged the slashes, against which a relative address would be resolved.
+// undoLinkForWget returns a request's segments without the slash that linkForWget has added. For such a link it also returns
+// the page's own address, to which wget must be sent on, or it would resolve the page's links against the other.
 func undoLinkForWget(r *http.Request, segments []string) (_ []string, address string) {
 	n := referred(r, segments)
 	dir, _, _ := strings.Cut(r.Referer(), "?")
-	if n == 0 || !strings.HasSuffix(dir, "/") || strings.TrimPrefix(strings.Join(segments[n:], "/"), "/") != indexPage {
-		return segments, "./" + path.Base(r.URL.EscapedPath())
+	rest, doubled := strings.CutPrefix(strings.Join(segments[n:], "/"), "/")
+	if n == 0 || !strings.HasSuffix(dir, "/") || rest != indexPage || r.URL.RawQuery != "" {
+		return segments, ""
 	}
-	return append(segments[:n], indexPage), dir + indexPage
+	segments = append(segments[:n], indexPage)
+	// If a proxy has merged the slashes, only a GET's cookie shows that wget has yet to be sent on.
+	if sent := recall(r, sentCookie); doubled || r.Method == http.MethodGet && sent.subject != "" && sent.subject != digest(segments...) {
+		return segments, dir + indexPage
+	}
+	return segments, ""
+}
+
+// misledByLink reports whether wget is following a stored page's link from the address that linkForWget made, to nothing or to that
+// page's own listing. It does so if it reads its own copy of the page, as with -nc. It needs neither, since listings name every file.
+func misledByLink(r *http.Request, segments []string, err error) bool {
+	if !isWget(r) || !strings.HasSuffix(r.Referer(), "//"+indexPage) {
+		return false
+	}
+	from, _ := url.PathUnescape(r.Referer())
+	return notFound(err) || strings.HasSuffix(from, strings.Join(segments, "/")+"//"+indexPage)
 }

@@ -51,18 +51,24 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	// rclone gives its copy the time from a confirmed listing, so it would never replace older bytes.
 	t.strict = t.strict || isRclone(r) && t.revision.IsZero()
 	p, err := g.find(w, r, a, segments[1:], t)
-	if err != nil {
+	if misledByLink(r, segments, err) {
+		w.Header()["Cache-Control"] = cacheNever
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	} else if err != nil {
 		return err
 	} else if p.file.Kind == archive.Dir {
 		return serveDir(w, r, p.folder, p.file.Entry)
 	}
 	if t.revision.IsZero() && r.Method == http.MethodGet && (isRclone(r) || isWget(r)) {
-		if err := g.checkRange(r, segments[0], p); err != nil {
+		if p, err = g.keepToVersion(w, r, segments, p); err != nil {
 			return err
-		} else if isWget(r) {
-			sendToRevision(w, address, p)
-			return nil
 		}
+	}
+	if address != "" {
+		w.Header().Set("Location", address)
+		w.WriteHeader(http.StatusFound)
+		return nil
 	}
 	return g.serveFile(w, r, p.folder, p.key, p.file)
 }

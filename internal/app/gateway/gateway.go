@@ -249,7 +249,7 @@ func status(err error) int {
 		return http.StatusGatewayTimeout
 	case is(client.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
-	case is(archive.ErrWouldReplace):
+	case is(archive.ErrWouldReplace), is(errAmbiguous):
 		return http.StatusConflict
 	case is(client.ErrBadInput):
 		return http.StatusBadRequest
@@ -257,7 +257,7 @@ func status(err error) int {
 		return http.StatusInsufficientStorage
 	case is(client.ErrForbidden):
 		return http.StatusForbidden
-	case is(client.ErrConflict), is(errUnsafeRange):
+	case is(client.ErrConflict), is(errOtherVersion):
 		return http.StatusPreconditionFailed
 	case is(client.ErrRefused):
 		return http.StatusServiceUnavailable

@@ -377,9 +377,9 @@ func TestEverySpellingOfACollectionHasTheSameArchive(t *testing.T) {
 
 // In HTTP/1.0, which a proxy may speak, a page of unknown length ends when the connection does. And a browser shows whatever has come.
 func TestAListingThatIsCutShortSaysSo(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		walks := 0
-		sendListing(w, "letters/", func(page listing) error {
+		sendListing(w, r, "letters/", func(page listing) error {
 			for i := range 1000 {
 				page.add(row{Name: fmt.Sprint(i), Link: link(fmt.Sprint(i))})
 			}

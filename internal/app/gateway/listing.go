@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"html/template"
 	"io"
@@ -77,14 +78,21 @@ const cutShort = "<tr><td>This list was cut short, because the network did not s
 
 // sendListing sends a page with its length: in HTTP/1.0, which proxies speak, nothing else tells a broken reply
 // from a whole one. It goes through the rows twice, so that a folder of any size takes no memory.
-func sendListing(w http.ResponseWriter, title string, rows func(listing) error) error {
+func sendListing(w http.ResponseWriter, r *http.Request, title string, rows func(listing) error) error {
 	var size byteCount
-	if err := writeListing(&size, title, rows); err != nil {
+	sum := sha256.New()
+	if err := writeListing(io.MultiWriter(&size, sum), title, rows); err != nil {
 		return err
 	}
-	w.Header().Set("Content-Type", listingKind)
 	// A whole page ends with blanks in the place of the notice, so that one with the notice is always too short.
-	w.Header().Set("Content-Length", fmt.Sprint(size+byteCount(len(cutShort))))
+	size += byteCount(len(cutShort))
+	if isWget(r) && r.Method == http.MethodGet {
+		if err := refuseToResume(w, r, int64(size), fmt.Sprintf("%x", sum.Sum(nil))); err != nil {
+			return err
+		}
+	}
+	w.Header().Set("Content-Type", listingKind)
+	w.Header().Set("Content-Length", fmt.Sprint(size))
 	if writeListing(w, title, rows) != nil {
 		io.WriteString(w, cutShort)
 		http.NewResponseController(w).Flush()
@@ -120,7 +128,7 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 	if err != nil || endedByCondition(w, r) {
 		return err
 	}
-	return sendListing(w, "Folders", func(page listing) error { listFolders(page, list); return nil })
+	return sendListing(w, r, "Folders", func(page listing) error { listFolders(page, list); return nil })
 }
 
 func listFolders(page listing, list *archive.List) {
@@ -158,7 +166,7 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, di
 	if redirected(w, r) || endedByCondition(w, r) {
 		return nil
 	}
-	return sendListing(w, path.Join(folder.Name, dir.Path)+"/", func(page listing) error { return listDir(page, r, folder, dir) })
+	return sendListing(w, r, path.Join(folder.Name, dir.Path)+"/", func(page listing) error { return listDir(page, r, folder, dir) })
 }
 
 func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.Entry) error {

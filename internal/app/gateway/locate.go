@@ -117,6 +117,16 @@ func longSplits(ctx context.Context, a *archive.Archive, segments []string, trie
 	return slices.DeleteFunc(splits, func(s split) bool { return !slices.Contains(added, s.name) }), err
 }
 
+// allSplits returns every way to read the segments that [gateway.locate] might try.
+func allSplits(ctx context.Context, a *archive.Archive, segments []string) ([]split, error) {
+	splits := splitsOf(segments)
+	if len(segments) <= maxNameSegments {
+		return splits, nil
+	}
+	long, err := longSplits(ctx, a, segments, splits)
+	return append(splits, long...), err
+}
+
 // A place is what a split has led to. Its folder may be set without its file.
 type place struct {
 	folder *archive.Folder
@@ -181,16 +191,22 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 
 // meetFloor returns the answer of the first split whose block reaches a request's floor, or else a refusal.
 func (g *gateway) meetFloor(ctx context.Context, a *archive.Archive, splits []split, t terms) (p place, err error) {
-	reads := make([]*headRead, len(splits))
-	for i, s := range splits {
-		reads[i] = g.heads.join(headKey{a, s.name, t})
-	}
+	reads := g.readAll(a, splits, t)
 	for i, s := range splits {
 		if p, err = g.follow(ctx, a, reads[i], s); !errors.Is(err, client.ErrRefused) {
 			break
 		}
 	}
 	return p, err
+}
+
+// readAll begins to read the folder of each split.
+func (g *gateway) readAll(a *archive.Archive, splits []split, t terms) []*headRead {
+	reads := make([]*headRead, len(splits))
+	for i, s := range splits {
+		reads[i] = g.heads.join(headKey{a, s.name, t})
+	}
+	return reads
 }
 
 // follow waits for a split's folder, and looks its path up.

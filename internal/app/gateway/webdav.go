@@ -31,9 +31,10 @@ const (
 	// If it normalizes, it copies only one of two names that differ in how an accent is encoded, and reports success.
 	// Without a backup folder, rclone 1.60 loses its old copy of a changed file if the download breaks.
 	// With several streams or low-level retries it fetches a file in parts, which may be of two versions.
+	// Without cookies it can give a file that changes during the run the time of the version that was listed.
 	// It must not delete first, since rclone 1.73 then empties a folder whose listing has failed.
 	mirrorCommand = "rclone sync --webdav-url URL --webdav-vendor owncloud --webdav-encoding Slash,Dot --no-unicode-normalization " +
-		"--multi-thread-streams 0 --low-level-retries 1 --create-empty-src-dirs --backup-dir OLD :webdav: DIR"
+		"--multi-thread-streams 0 --low-level-retries 1 --use-cookies --create-empty-src-dirs --backup-dir OLD :webdav: DIR"
 )
 
 // A resource is one entry of a WebDAV listing.
@@ -70,6 +71,9 @@ func (g *gateway) propfind(w http.ResponseWriter, r *http.Request, a *archive.Ar
 		return refuseIfInDoubt(err)
 	case p.folder.Block.Forked:
 		return fmt.Errorf("%w: %q has two different revisions numbered %v", client.ErrRefused, p.folder.Name, p.folder.Block.Revision)
+	}
+	if mayBeRclone(r) && r.Header.Get("Depth") == "1" && strings.HasSuffix(r.URL.Path, "/") {
+		rememberListing(w, p)
 	}
 	return sendResources(w, r, resourceOf(p.file.Entry), func(yield func(resource, error) bool) {
 		for e, err := range p.folder.List(r.Context(), p.file.Entry) {
@@ -150,11 +154,11 @@ func sendResources(w http.ResponseWriter, r *http.Request, self resource, member
 // ownHref returns the href of what a request names, without a final slash.
 //
 // RFC 4918 wants a whole path, which is wrong behind a proxy that strips a prefix and does not say so. Then rclone would pass
-// over every entry and empty its mirror. So it gets a relative one, which it resolves. It sends a Referer under any user agent.
+// over every entry and empty its mirror. So it gets a relative one, which it resolves.
 func ownHref(r *http.Request) string {
 	whole, slash := strings.CutSuffix(r.URL.EscapedPath(), "/")
 	switch {
-	case !isRclone(r) && r.Referer() == "":
+	case !mayBeRclone(r):
 		return strings.TrimSuffix(r.Header.Get("X-Forwarded-Prefix"), "/") + whole
 	case slash:
 		return "."
