@@ -51,11 +51,11 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	if err != nil {
 		return nil, err
 	}
-	if !o.Revision.IsZero() && !o.Strict { // the only members within reach may have missed the order
-		if kept, err := c.floors.Get(pruneFloor(id)); err != nil {
+	if !o.Revision.IsZero() && !o.Strict {
+		if pruned, err := c.knownPrunes(id); err != nil {
 			return nil, err
-		} else if kept.After(o.Revision) {
-			return nil, ErrNoRevision
+		} else if err := pruned.absence(o.Revision); err != nil {
+			return nil, err
 		}
 	}
 	read := quorum.Read{Block: id, Revision: o.Revision, Floor: floor, Strict: o.Strict, NoBytes: o.NoBytes, PeekBytes: o.PeekBytes, AnyHolder: o.AnyHolder && !o.Strict}
@@ -157,11 +157,11 @@ func (c *Client) LogWith(ctx context.Context, name string, o LogOptions) (_ []*B
 		return nil, err
 	}
 	confirmed := err == nil
-	kept, err := c.floors.Get(pruneFloor(id)) // the only members within reach may have missed the order
+	pruned, err := c.knownPrunes(id)
 	if err != nil {
 		return nil, err
 	}
-	if proofs = slices.DeleteFunc(proofs, func(v proof.Verified) bool { return kept.After(v.Revision()) }); len(proofs) == 0 {
+	if proofs = slices.DeleteFunc(proofs, func(v proof.Verified) bool { return pruned.absence(v.Revision()) != nil }); len(proofs) == 0 {
 		return nil, fmt.Errorf("%w: the members list only revisions that have been pruned", ErrRefused)
 	}
 	log := newLog(proofs, gap, confirmed)

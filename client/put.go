@@ -93,24 +93,6 @@ func (c *Client) Prune(ctx context.Context, name string, keepFrom proof.Revision
 	return saved, nil
 }
 
-// noteOrders remembers how far a block has been pruned, if any of these revisions is an order to prune.
-func (c *Client) noteOrders(block proof.BlockID, revisions ...*Block) error {
-	for _, b := range revisions {
-		if !isOrder(b) {
-			continue
-		}
-		if err := c.floors.Raise(pruneFloor(block), b.Proof.Proposal.KeepFrom); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// pruneFloor returns the id whose floor is the revision below which this client knows a block to be pruned. No block has that id.
-func pruneFloor(block proof.BlockID) proof.BlockID {
-	return proof.BlockID(proof.Digest("lanternpost/kept-from", &block))
-}
-
 func (c *Client) isOwner() bool { return !c.writer.IsZero() && c.writer.Key() == c.collection }
 
 // rivalOrder looks at what a prune has conflicted with. That is often an earlier order which was cut short, and which

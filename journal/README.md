@@ -72,7 +72,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
 - [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
-- [reads-451](bugs/reads-451.md): A revision that an unanchored order has pruned can be absent with no mark
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
 - [store-19](bugs/store-19.md): An owner can publish any number of proofs that it has kept back, though its quota is spent
@@ -248,3 +247,4 @@ These were fixed after `df229703`:
 - [archive-602](bugs/archive-602.md): `wget -r` skipped files after a listing broke off
 - [archive-603](bugs/archive-603.md): A mirror kept a change that had been undone
 - [archive-604](bugs/archive-604.md): `wget -c` joined the files of two folders
+- [reads-451](bugs/reads-451.md): A revision that an unanchored order has pruned can be absent with no mark

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
@@ -121,9 +120,6 @@ func TestAReadByNumberSaysWhatItCouldNotRuleOut(t *testing.T) {
 }
 
 func TestARevisionThatEveryMemberHasDroppedForAnUnanchoredOrderIsMarked(t *testing.T) {
-	if knownbug.Open(t, "reads-451", "absent with no mark") {
-		return
-	}
 	net := prooftest.New(5, 7)
 	net.Closes = true
 	old, now := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})

@@ -70,8 +70,11 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		reading, final, err := r.conclude()
 		if err != nil && !r.Revision.IsZero() && !r.tally.Best().IsZero() { // whoever shows the proof may have missed a prune
 			if order, _ := r.findOrder(); !order.IsZero() {
-				return Reading{}, r.errPruned(order)
+				return Reading{}, r.restingOn(order, ErrNoRevision)
 			}
+		} else if errors.Is(err, ErrNoRevision) {
+			order, _ := r.findOrder()
+			err = r.restingOn(order, err)
 		}
 		if r.overloaded() && !r.confirmed() {
 			if r.backOff(wire.Read, attempt, link.Now().Sub(r.askedAt), byte(r.rotation())) {

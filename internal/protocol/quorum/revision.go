@@ -32,7 +32,7 @@ func (g Reading) unlessPruned() (Reading, error) {
 	r := g.read
 	order, ruledOut := r.findOrder()
 	if !order.IsZero() {
-		return Reading{}, r.errPruned(order)
+		return Reading{}, r.restingOn(order, ErrNoRevision)
 	}
 	if served := r.tally.Served(); served.Ref() == g.Ref() { // more heads may have come
 		dated, unsure := r.tally.Date(served, &g.route.Charter.Charter)
@@ -45,9 +45,9 @@ func (g Reading) unlessPruned() (Reading, error) {
 	return g, nil
 }
 
-// errPruned returns the error for a revision that an order has pruned.
-func (r *read) errPruned(order proof.Verified) error {
-	return WithMarks(ErrNoRevision, false, r.date(order).Verdict() == proof.Unanchored)
+// restingOn adds to a revision's absence the marks of the order that has pruned it, if there is one.
+func (r *read) restingOn(order proof.Verified, absent error) error {
+	return WithMarks(absent, false, !order.IsZero() && r.date(order).Verdict() == proof.Unanchored)
 }
 
 // findOrder asks the members that lack the named revision for an order that has pruned it. Any t members include an honest one that
