@@ -48,7 +48,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without`, the ledger forgets what was agreed since, and an epoch can be signed twice
 - [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
-- [repair-474](bugs/repair-474.md): Three liars can hide a loss from members whose disks are full
 - [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy, and can miss a holder that has been back for under a minute
 - [store-477](bugs/store-477.md): A store whose index was lost before its first upgrade can report a pruned revision as lost
 - [protocol-479](bugs/protocol-479.md): An exported proof becomes unanchored once its stewards have been replaced
@@ -248,3 +247,4 @@ These were fixed after `df229703`:
 - [archive-603](bugs/archive-603.md): A mirror kept a change that had been undone
 - [archive-604](bugs/archive-604.md): `wget -c` joined the files of two folders
 - [reads-451](bugs/reads-451.md): A revision that an unanchored order has pruned can be absent with no mark
+- [repair-474](bugs/repair-474.md): Three liars can hide a loss from members whose disks are full

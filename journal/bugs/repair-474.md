@@ -1,15 +1,16 @@
 # repair-474: Three liars can hide a loss from members whose disks are full
 
-Status: open. Listed as `K6`.
+Status: fixed. Listed as `K6`.
 
 **Found by.** It was admitted before, and had no test.
 
-**How it showed.** The liars claim bytes that nobody has. No full member reports the loss, so the verdict is `degraded` and not `damaged`. That breaks P76.
+**How it showed.** The liars claimed bytes that nobody had. No full member reported the loss, so the verdict was `degraded` and not `damaged`. That broke P76.
 
-**Cause.** A full member believes more than f members who say that they have the bytes.
+**Cause.** A full member believed more than f members who said that they had the bytes.
 
-**Fix.** None has been tried. It could ask them for a sample.
+**Fix.** This was the third bug of its kind, after [repair-171](repair-171.md) and [repair-172](repair-172.md), so no count of claims now stands for the bytes. Once a day a full member asks the claimants for a random leaf, and checks it against the proof. If none gives one, it tries to fetch the revision, and times the miss as usual.
+To fetch everything would be simpler, but would cost a member its whole backlog each day.
 
-**Cost.** None.
+**Cost.** One small call a day for each revision that a full member lacks, for which one holder reads its copy.
 
 **Test.** `TestThreeLiarsCannotHideALossFromFullMembers` in `internal/protocol/repair`.

@@ -23,7 +23,7 @@ const (
 	// however many copies there are elsewhere. A busy peer always wants a little
 	// in some seat, and a new sweep counts as urgent until it has looked.
 	fairTurn = 3
-	// tryClaimsEvery is how often a full member fetches the revisions that few claim, only to see that they are served.
+	// tryClaimsEvery is how often a full member tests the claims to what it cannot keep.
 	tryClaimsEvery = 24 * time.Hour
 )
 
@@ -188,12 +188,12 @@ func (r *Repairer) fetchPage(link rpc.Link, s *sweep, page []store.Entry) error 
 }
 
 // searchWhileFull looks for losses in a page whose download a full store has ended. Only bytes show that a claim is true, and
-// these cannot be kept. So it tries what it has missed before, and now and then whatever only liars may have claimed.
+// these cannot be kept. So it tries what it has missed before, and now and then whatever few claim, or of which no sample comes.
 func (r *Repairer) searchWhileFull(link rpc.Link, s *sweep, first *download, page []store.Entry) {
 	var doubted, unclaimed, untried []store.Entry
 	for i, e := range page {
 		switch claimants := first.claimants(i); {
-		case r.isMissed(e.Ref), s.triesClaims && claimants <= r.genesis.Faults():
+		case r.isMissed(e.Ref), s.triesClaims && (claimants <= r.genesis.Faults() || !first.isShown(i, e.Ref)):
 			doubted = append(doubted, e)
 		case claimants == 0:
 			unclaimed = append(unclaimed, e)

@@ -28,9 +28,6 @@ func TestFiveBadMembersCannotTalkAHolderOutOfTheLastCopy(t *testing.T) {
 }
 
 func TestThreeLiarsCannotHideALossFromFullMembers(t *testing.T) {
-	if knownbug.Open(t, "repair-474", "no full member reports the loss") {
-		return
-	}
 	w, peers := newWorld(t)
 	liars, full := peers[:3], peers[3:]
 	served, lost := w.commit("atlas", 1, 100, liars...), w.commit("folio", 1, 100)

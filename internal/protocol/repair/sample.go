@@ -2,12 +2,15 @@ package repair
 
 import (
 	"bytes"
+	"math"
 
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // serveSample vouches for a revision's bytes only after it has read and hashed them all. Damage that it finds is repaired as any other.
@@ -34,4 +37,24 @@ func (r *Repairer) serveSample(m *wire.AskSample) (*wire.Sample, error) {
 		sample.Former = r.departedFrom(m.Ref.Block)
 	}
 	return sample, err
+}
+
+// isShown reports whether a member that claims the i'th revision of the page gives a true sample of its bytes.
+// One that fails is asked for no other.
+func (d *download) isShown(i int, ref proof.Ref) bool {
+	proposal, err := d.r.cfg.Store.Proposal(ref)
+	if err != nil {
+		return false
+	}
+	for _, h := range d.holders {
+		if h.failed || !h.claims(&want{index: i}) {
+			continue
+		}
+		request := &wire.AskSample{Ref: ref, Leaf: uint32(d.r.randomBelow(math.MaxInt32))}
+		sample, err := rpc.Call[*wire.Sample](d.link, h.Contact, request, patience)
+		if h.failed = err != nil || !piece.SampleMatches(sample, proposal, request.Leaf); !h.failed {
+			return true
+		}
+	}
+	return false
 }
