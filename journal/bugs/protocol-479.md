@@ -8,7 +8,8 @@ Status: open. Listed as `K18`.
 
 **Cause.** The bridge that a proof then needs is made only at the change of stewards. See [the decision](../bridges.md).
 
-**Fix.** None is known. The genesis file would have to carry every epoch.
+**Fix.** None exists for files that have been exported. Retired stewards can sign a false epoch that has the form of a true one, and the file has nothing else to show which it is. So the genesis file would have to tell them apart unaided, which takes some bytes for every epoch that there ever was.
+Stewards' keys that are erased as time passes could cure later files. That takes a new kind of signature and proof, and was not tried.
 
 **Cost.** None.
 

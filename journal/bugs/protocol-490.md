@@ -8,7 +8,8 @@ Status: open.
 
 **Cause.** Nobody signs a bridge, and that genesis does not know the history to which it should lead.
 
-**Fix.** None is known. To refuse every bridge that cannot be checked would refuse sound proofs too.
+**Fix.** None exists in this format. A bridge is made of hashes of other epochs, which that genesis cannot know, so an altered one looks just like a sound one. To refuse both would refuse sound proofs, against P46.
+A file that also carried the changes of stewards could be checked. `df229703` could not read it, and it was not tried.
 
 **Cost.** None.
 

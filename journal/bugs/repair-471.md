@@ -8,7 +8,8 @@ Status: open. Listed as `K2`.
 
 **Cause.** A holder waits for the other members only for a while, once five have given receipts.
 
-**Fix.** None has been tried. A holder that waited for all seven could be kept from releasing by one liar.
+**Fix.** None can exist while a holder ever releases a copy, as P58 needs it to. Bad members can keep the bytes, and so pass every test, until it has done so.
+To wait for all seven would only raise the number from five to seven. It would also let one member that gives no receipt keep every leaver for ever, which is within f.
 
 **Cost.** None.
 

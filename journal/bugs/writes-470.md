@@ -8,7 +8,8 @@ Status: open. Listed as `K1`.
 
 **Cause.** Five acknowledgements make a write saved, and nothing tells bad members from honest ones.
 
-**Fix.** None is known. To wait for all seven would stop writes whenever one is down, and would only move the bound.
+**Fix.** None can exist. P19 has a write saved while two members are dead, so the writer must be content with what five say. Take that run, and a second in which the two are honest but cut off, and the five are bad: they send the same messages, and then delete their copies.
+The writer sees the same in both, so it calls both saved, and in the second nobody has the bytes. To wait for more peers would break P19, and as many bad ones could do the same. P4 states the bound.
 
 **Cost.** None.
 
