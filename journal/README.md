@@ -248,3 +248,4 @@ These were fixed after `df229703`:
 - [archive-604](bugs/archive-604.md): `wget -c` joined the files of two folders
 - [reads-451](bugs/reads-451.md): A revision that an unanchored order has pruned can be absent with no mark
 - [repair-474](bugs/repair-474.md): Three liars can hide a loss from members whose disks are full
+- [store-580](bugs/store-580.md): A damaged mark at three members had a whole cohort written off

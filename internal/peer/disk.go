@@ -3,10 +3,8 @@ package peer
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"time"
 
@@ -19,8 +17,7 @@ import (
 
 // openStore opens a peer's store, unless it holds the blocks of another network. The peer would
 // serve proofs that nobody here accepts, and could be evicted for that.
-func openStore(c *Config) (*store.Store, error) {
-	reached, unknown := readMark(c.Dir)
+func openStore(c *Config, reached store.Mark) (*store.Store, error) {
 	s, err := store.Open(home.StorePath(c.Dir), store.Options{MaxBytes: c.MaxDiskBytes, Reached: reached, Log: c.Log})
 	if err != nil {
 		return nil, err
@@ -28,15 +25,6 @@ func openStore(c *Config) (*store.Store, error) {
 	if network, known := networkOf(s); known && network != c.Genesis.Network {
 		return nil, errors.Join(fmt.Errorf("%w: %s holds blocks of the network %.8s, not of %.8s; move it away, or start with that network's genesis",
 			home.ErrOtherNetwork, home.StorePath(c.Dir), network, c.Genesis.Network), s.Close())
-	}
-	if unknown != nil {
-		c.Log.Warn("the store may be from a backup, since its mark cannot be read", "err", unknown)
-		if err := s.Disown(); err != nil {
-			return nil, errors.Join(err, s.Close())
-		}
-		if s.SavedID() == s.ID() {
-			_ = os.Remove(home.MarkPath(c.Dir)) // or else the next start takes another id
-		}
 	}
 	return s, nil
 }
@@ -89,36 +77,6 @@ func (w *diskWatch) look() {
 	if err := durable.WriteFile(home.StoreIDPath(w.config.Dir), w.storeID, 0o600); err != nil {
 		w.config.Log.Warn("the store's id is not noted", "err", err)
 	}
-}
-
-// noteMark needs no sync: an older mark is still true.
-func (w *diskWatch) noteMark() {
-	mark := w.store.Mark()
-	if mark == w.mark || w.store.SavedID() != w.store.ID() { // the old mark must catch the old id, should that come back
-		return
-	}
-	w.mark = mark
-	f, err := os.OpenFile(home.MarkPath(w.config.Dir), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err == nil {
-		err = errors.Join(binary.Write(f, binary.BigEndian, mark), f.Close())
-	}
-	if err != nil {
-		w.config.Log.Debug("the store's mark is not noted", "err", err)
-	}
-}
-
-// readMark returns the mark that was last noted in a home, or zero if none has been. A crash can leave the file empty.
-func readMark(dir string) (store.Mark, error) {
-	file, err := os.ReadFile(home.MarkPath(dir))
-	switch {
-	case errors.Is(err, fs.ErrNotExist), err == nil && len(file) == 0:
-		return 0, nil
-	case err == nil && len(file) == 8:
-		return store.Mark(binary.BigEndian.Uint64(file)), nil
-	case err == nil:
-		return 0, fmt.Errorf("%s is damaged", home.MarkPath(dir))
-	}
-	return 0, err
 }
 
 // watchHealth times the disk, and reports each way in which it begins to fail. It leaves the saving of findings to upkeep, since the disk may hang.

@@ -70,7 +70,7 @@ func TestAPeerVouchesForNoTermUntilTheStewardsHaveCheckedItsStore(t *testing.T) 
 func TestAPeerRefusesAnotherNetworksStore(t *testing.T) {
 	ours, theirs := prooftest.New(3, 4), prooftest.New(5, 7)
 	dir := t.TempDir()
-	s, err := openStore(&Config{Dir: dir, Genesis: theirs.Genesis})
+	s, err := openStore(&Config{Dir: dir, Genesis: theirs.Genesis}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +84,7 @@ func TestAPeerRefusesAnotherNetworksStore(t *testing.T) {
 	if _, err := Open(Config{Dir: dir, Genesis: ours.Genesis}); !errors.Is(err, home.ErrOtherNetwork) {
 		t.Fatalf("got %v, want a refusal", err)
 	}
-	if s, err = openStore(&Config{Dir: dir, Genesis: theirs.Genesis}); err != nil {
+	if s, err = openStore(&Config{Dir: dir, Genesis: theirs.Genesis}, 0); err != nil {
 		t.Fatalf("its own network: %v", err)
 	}
 	s.Close()

@@ -73,6 +73,7 @@ type Peer struct {
 	identity   proof.Secret
 	verifier   *proof.Verifier
 	store      *store.Store
+	markLost   bool // the home cannot tell whether the store was opened from a backup
 	findings   *findingsfile.File
 	node       *transport.Node
 	directory  *directory.Replica
@@ -114,9 +115,11 @@ func Open(c Config) (_ *Peer, err error) {
 	if p.witness, err = home.OpenWitness(c.Dir, p.verifier); err != nil {
 		return nil, err
 	}
-	if p.store, err = openStore(&c); err != nil {
+	noted := readMark(c.Dir)
+	if p.store, err = openStore(&c, noted.least); err != nil {
 		return nil, err
 	}
+	p.markLost = p.store.OpenedAt() < noted.most && noted.least < noted.most
 	assembled := make(chan struct{})
 	defer close(assembled)
 	network := transport.Config{
@@ -142,6 +145,9 @@ func Open(c Config) (_ *Peer, err error) {
 	p.caller = p.directory.Caller(c.WrapCaller(p.node))
 	p.assemble(invitation)
 	p.metrics = newMetrics(p)
+	if p.markLost {
+		p.reportDisk("its note of how far its store had got was damaged")
+	}
 	return p, nil
 }
 
@@ -173,7 +179,7 @@ func (p *Peer) assemble(invitation *record.Token) {
 		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: p.capacity, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
-		AsStranger: p.asStranger, SaveFindings: p.findings.Sync, Release: release.Name(),
+		AsStranger: p.asStranger, SaveFindings: p.findings.Sync, Release: release.Name(), MarkLost: p.markLost,
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
 			return routefile.Save(home.DirectoryPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
 		},

@@ -35,6 +35,7 @@ type Config struct {
 	VotingKey     proof.Secret  // new at each start
 	Invitation    *record.Token // needed only until the peer is admitted
 	CapacityBytes func() int64  // see [membership.Config]
+	MarkLost      bool          // likewise
 	Addrs         func() []string
 
 	Verifier   *proof.Verifier
@@ -106,7 +107,7 @@ func New(c Config) *Peer {
 	})
 	p.Member.Stage = p.Stage
 	p.Agent = membership.New(membership.Config{
-		Identity: c.Identity, Invitation: c.Invitation, Capacity: c.CapacityBytes, Addrs: c.Addrs, Date: c.Date,
+		Identity: c.Identity, Invitation: c.Invitation, Capacity: c.CapacityBytes, Addrs: c.Addrs, Date: c.Date, MarkLost: c.MarkLost,
 		Member: p.Member, Directory: c.Directory, Caller: c.Caller, Log: c.Log, SaveRoutes: c.SaveRoutes, Moved: p.moved, Release: c.Release,
 	})
 	p.Agent.TookOver, p.Member.Horizons = p.tookOver, p.Agent.Horizons

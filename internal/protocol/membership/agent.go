@@ -43,6 +43,10 @@ type Config struct {
 	Log        *slog.Logger
 	Release    string // the name of this program's
 
+	// MarkLost says that the peer's own note of how far its store had got is damaged.
+	// The store then keeps its id only if the stewards remember a mark of it, and it has reached that.
+	MarkLost bool
+
 	// SaveRoutes keeps what [Agent.Restore] is given after a restart, so that the peer
 	// can show readers the way while the ledger is down. That is durable on return, and calls do not overlap.
 	SaveRoutes func([]wire.Route, *directory.Saved) error

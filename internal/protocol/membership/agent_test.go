@@ -49,7 +49,7 @@ const replyTime = 100 * time.Millisecond
 
 func newStage(t *testing.T) *stage { return newStageOn(t, storetest.NewDisk(proof.StoreID{1}).Open()) }
 
-func newStageOn(t *testing.T, disk *store.Store) *stage {
+func newStageOn(t *testing.T, disk *store.Store, edits ...func(*Config)) *stage {
 	s := &stage{net: prooftest.New(5, 7)}
 	seated, began := s.net.Seat(proof.Prefix{}), time.Now()
 	ch := seated.Charter.Charter
@@ -65,6 +65,9 @@ func newStageOn(t *testing.T, disk *store.Store) *stage {
 			Pull:   func(rpc.Link, proof.Prefix) cohort.Pull { return noPull{} },
 		}),
 	})
+	for _, edit := range edits {
+		edit(&s.Config)
+	}
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { rpc.Run(ctx, s, func(task rpc.Task) { s.Run(task) }) })

@@ -58,10 +58,13 @@ func (a *Agent) mark() wire.StoreMark {
 	if !a.knowsOpened {
 		a.opened, a.knowsOpened = openedAt(a.Member.Store, a.started)
 	}
-	if !a.StoreChecked() {
-		return a.opened
+	switch {
+	case a.StoreChecked():
+		return markOf(a.Member.Store)
+	case a.MarkLost: // a steward that remembers nothing repeats what it is told
+		return wire.StoreMark{Store: a.opened.Store}
 	}
-	return markOf(a.Member.Store)
+	return a.opened
 }
 
 // checkStore judges the store, once enough stewards have answered.
@@ -75,7 +78,10 @@ func (a *Agent) checkStore(b *beat) {
 		}
 		return l.Reached
 	})
-	if err := a.judgeStore(max(reached, a.proven(b, a.opened))); err != nil {
+	if reached = max(reached, a.proven(b, a.mark())); a.MarkLost && reached == 0 {
+		reached = math.MaxUint64 // nobody knows how far it had got
+	}
+	if err := a.judgeStore(reached); err != nil {
 		a.Log.Warn("the store cannot record whether it is from a backup", "err", err)
 		return
 	}

@@ -20,7 +20,7 @@
 //
 //	store/          its blocks (package store)
 //	store.id        which store that was, so that a replaced one is noticed
-//	store.mark      how far it had got, so that a rolled-back one is
+//	store.mark      how far it had got, so that a rolled-back one is; store.mark.checked has the same with a checksum
 //	findings        what the peer has to report (package findings)
 //	limits.json     how much disk and bandwidth its owner allows it
 //	reach.json      where it listens, and how else its owner wants it reached
@@ -76,6 +76,7 @@ func StoreIDPath(dir string) string   { return filepath.Join(dir, "store.id") }
 func MarkPath(dir string) string      { return filepath.Join(dir, "store.mark") }
 func TokenPath(dir string) string     { return filepath.Join(dir, "gateway.token") }
 
+func CheckedMarkPath(dir string) string  { return MarkPath(dir) + ".checked" }
 func FormerStoresPath(dir string) string { return filepath.Join(dir, "store.former") }
 func LeavingPath(dir string) string      { return filepath.Join(dir, "leaving") }
 func UnaccountedPath(dir string) string  { return filepath.Join(dir, "unaccounted") }
@@ -86,7 +87,7 @@ func spareLeavingPath(dir string) string { return filepath.Join(dir, "spare.leav
 
 // ownNames matches what any role keeps in a home, and the files that it keeps beside those.
 var ownNames = regexp.MustCompile(`(?i)^(identity\.key|(genesis|limits|reach)\.json|gateway\.token|routes(\.pass|\.no-udp)?|floors(\.until-.*)?|has-floors|grants|` +
-	`witnessed|unused|inviter|visitor|lock|directory|store(\.id|\.mark|\.former)?|findings|leaving|left|spare(\.leaving)?|unaccounted|epochs|annals|marks(\.log)?|consensus)$`)
+	`witnessed|unused|inviter|visitor|lock|directory|store(\.id|\.mark(\.checked)?|\.former)?|findings|leaving|left|spare(\.leaving)?|unaccounted|epochs|annals|marks(\.log)?|consensus)$`)
 
 // Keeps reports whether a file or folder of this name in a home is the home's own, and not the user's.
 func Keeps(name string) bool { return ownNames.MatchString(name) }

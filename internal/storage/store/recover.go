@@ -182,6 +182,9 @@ func (s *Store) load(cause error, reached Mark) error {
 		}
 	}
 	found.lost = found.lost || markOf(log) < reached
+	if s.id.Load() == nil {
+		s.openedAt = markOf(log)
+	}
 	s.marked.Store(log) // no sooner, or the mark would fall while the log is being read, or cannot be
 	if err := s.begin(found, furthest); err != nil {
 		return errors.Join(err, s.unload())

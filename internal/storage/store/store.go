@@ -136,6 +136,7 @@ type Store struct {
 	medium     Medium
 	logger     *slog.Logger
 	maxBytes   int64
+	openedAt   Mark
 	id         atomic.Pointer[proof.StoreID]
 	savedID    atomic.Pointer[proof.StoreID]
 	roomy      atomic.Bool // any block would be taken, as of the last write
@@ -213,6 +214,9 @@ func (s *Store) SavedID() proof.StoreID { return *s.savedID.Load() }
 
 // Mark returns how far the store has got. Heartbeats carry it, so it never waits for the disk.
 func (s *Store) Mark() Mark { return markOf(s.marked.Load()) }
+
+// OpenedAt returns how far the store had got when it was opened, before it wrote anything of its own.
+func (s *Store) OpenedAt() Mark { return s.openedAt }
 
 // Disown gives the store a new id, for a caller who knows that it has lost something.
 func (s *Store) Disown() error {
