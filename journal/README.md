@@ -249,3 +249,4 @@ These were fixed after `df229703`:
 - [reads-451](bugs/reads-451.md): A revision that an unanchored order has pruned can be absent with no mark
 - [repair-474](bugs/repair-474.md): Three liars can hide a loss from members whose disks are full
 - [store-580](bugs/store-580.md): A damaged mark at three members had a whole cohort written off
+- [store-581](bugs/store-581.md): A note that was mended wrongly was believed

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A replay trusted whatever the log had mended, and took a failure to decode for a newer format.
 
-**Fix.** A mended record counts as lost unless it decodes. A proposal must also bear its writer's signature, a proof must name a charter that the log has, and a charter or anchor must match its hash. Notes, layouts, stamps and removals have nothing to be checked against, and are still taken on their checksums.
+**Fix.** A mended record counts as lost unless it decodes. A proposal must also bear its writer's signature, a proof must name a charter that the log has, and a charter or anchor must match its hash. Notes, layouts, stamps and removals have nothing to be checked against, and are still taken on their checksums. [store-581](store-581.md) has since given notes a hash.
 
 **Cost.** The store takes a new id, as after any loss that it cannot name.
 

@@ -249,11 +249,11 @@ func (s *Store) checkRoom(size, reserve int64) error {
 func (s *Store) append(r record, body []byte) error {
 	w := &s.writer
 	w.scratch = codec.Append(w.scratch[:0], r)
-	at, err := s.log.Append(r.kind(), w.scratch, body)
+	at, err := s.logRecord(r.kind(), w.scratch, body)
 	if err != nil {
 		return s.noteRefused(err)
 	}
-	n := int64(seglog.HeaderBytes + len(w.scratch) + len(body))
+	n := int64(seglog.HeaderBytes + at.Meta.Length + at.Body.Length)
 	w.room, w.unmeasured, w.unsaved = w.room-n, w.unmeasured+n, w.unsaved+n
 	s.roomy.Store(w.hasRoom())
 	s.change(func() { s.apply(r, at) })

@@ -37,3 +37,20 @@ func TestAWronglyMendedRecordIsNeitherFatalNorBelieved(t *testing.T) {
 		}
 	}
 }
+
+// Notes say what a store has dropped, set aside or pruned.
+func TestAWronglyMendedNoteIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	const key, value = "a long enough key", "and its true value"
+	r := inMemory(t, store.Options{})
+	check(errors.Join(r.SetNote(key, []byte(value)), r.Sync(), r.SetNote("later", []byte{1}), r.Sync()))
+	for at := range len(key+value) - len(passesForOneByte) {
+		for _, mask := range [][]byte{passesForOneByte, {1}} {
+			f := r.fork(func(d *storetest.Disk) { equal(t, "finding the note", d.Garble([]byte(key), at, mask), true) })
+			got, _ := f.Note(key)
+			if right, kept := string(got) == value, f.ID() == r.ID(); right != kept || kept != (len(mask) == 1) {
+				t.Fatalf("%d damaged bytes at %d: the note is %q, and that the id is kept is %v", len(mask), at, got, kept)
+			}
+		}
+	}
+}

@@ -389,13 +389,13 @@ func (s *Store) salvage(lost bool) (found salvage, err error) {
 		return found, ErrUnreadable
 	}
 	for i := range found.values {
-		_, _ = s.log.Append(kindShared, s.encode(&found.values[i].sharedRecord), nil)
+		_, _ = s.logRecord(kindShared, s.encode(&found.values[i].sharedRecord), nil)
 	}
 	for _, n := range found.prunes {
-		_, _ = s.log.Append(kindNote, s.encode(n), nil)
+		_, _ = s.logRecord(kindNote, s.encode(n), nil)
 	}
 	if lost {
-		_, _ = s.log.Append(kindNote, s.encode(&noteRecord{lossNote, []byte{1}}), nil)
+		_, _ = s.logRecord(kindNote, s.encode(&noteRecord{lossNote, []byte{1}}), nil)
 	}
 	return found, s.log.Sync()
 }
@@ -440,7 +440,7 @@ func (s *Store) replay(afterEach func()) (found findings, err error) {
 	losses, err := s.log.Replay(s.state.through, func(kind seglog.Kind, meta []byte, at seglog.Place) error {
 		r, err := decodeRecord(kind, meta)
 		switch {
-		case err != nil && at.Rotten, err == nil && at.Mended && !isGenuine(r):
+		case err != nil && at.Rotten, err == nil && at.Mended && !isGenuine(r, meta, at):
 			return seglog.ErrCorrupt
 		case err != nil:
 			return fmt.Errorf("segment %d at %d: %w", at.Meta.Segment, at.Meta.Offset, err)
@@ -586,7 +586,7 @@ func (s *Store) layoutAtStart() {
 		return
 	}
 	layout := s.layout()
-	at, err := s.log.Append(kindLayout, s.encode(layout), nil)
+	at, err := s.logRecord(kindLayout, s.encode(layout), nil)
 	s.apply(layout, at)
 	s.writer.layoutDue = err != nil
 }
@@ -596,7 +596,7 @@ func (s *Store) appendAtStart(r record) error {
 	if err := s.index.Err(); err != nil {
 		return err // r may rest on a wrong answer, and the log will be read again
 	}
-	at, err := s.log.Append(r.kind(), s.encode(r), nil)
+	at, err := s.logRecord(r.kind(), s.encode(r), nil)
 	if err == nil {
 		s.apply(r, at)
 	}

@@ -42,6 +42,9 @@ func (e *Extent) Code(c *codec.Coder) {
 // IsZero reports whether e is nowhere.
 func (e Extent) IsZero() bool { return e.Segment == 0 }
 
+// Matches reports whether b has the checksum of what was written at e.
+func (e Extent) Matches(b []byte) bool { return checksum(b) == e.CRC }
+
 // A Place is where a record's parts are. Body is zero if it is empty or damaged.
 type Place struct {
 	Meta, Body Extent
