@@ -83,11 +83,12 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-43](bugs/writes-43.md): Two liars can lure a write that keeps losing races at one or two members
 - [store-113](bugs/store-113.md): A peer whose disk has no free byte cannot release its copies, so `leave` does not end
 - [store-100](bugs/store-100.md): With no free inodes, compaction cannot free the files written since the index was last saved
+- [writes-63](bugs/writes-63.md): Two liars can keep a write from a member that has just moved far away
+- [writes-71](bugs/writes-71.md): Two liars can spend a write's wait for a term on searches
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
 - [store-484](bugs/store-484.md): Anyone's listings can push a large collection's names out of a member's 128 MiB, and one that was too large is refused until a restart
-- [store-488](bugs/store-488.md): A store learns that it has no free inodes only when it needs one, so one write can exit with 6
 - [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
@@ -250,3 +251,6 @@ These were fixed after `df229703`:
 - [repair-474](bugs/repair-474.md): Three liars can hide a loss from members whose disks are full
 - [store-580](bugs/store-580.md): A damaged mark at three members had a whole cohort written off
 - [store-581](bugs/store-581.md): A note that was mended wrongly was believed
+- [store-100](bugs/store-100.md): With no free inodes, compaction cannot free the files written since the index was last saved
+- [store-113](bugs/store-113.md): A peer whose disk has no free byte cannot release its copies, so `leave` does not end
+- [store-488](bugs/store-488.md): A store learns that it has no free inodes only when it needs one, so one write can exit with 6

@@ -18,7 +18,7 @@ import (
 // openStore opens a peer's store, unless it holds the blocks of another network. The peer would
 // serve proofs that nobody here accepts, and could be evicted for that.
 func openStore(c *Config, reached store.Mark) (*store.Store, error) {
-	s, err := store.Open(home.StorePath(c.Dir), store.Options{MaxBytes: c.MaxDiskBytes, Reached: reached, Log: c.Log})
+	s, err := store.Open(home.StorePath(c.Dir), store.Options{MaxBytes: c.MaxDiskBytes, Reached: reached, Log: c.Log, KeepsSpare: true})
 	if err != nil {
 		return nil, err
 	}

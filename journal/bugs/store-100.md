@@ -1,6 +1,6 @@
 # store-100: With no free inodes, compaction cannot free the files written since the index was last saved
 
-Status: open. It is what [store-90](store-90.md) has left.
+Status: fixed. It is what [store-90](store-90.md) has left.
 
 **Found by.** The developer who fixed store-90.
 
@@ -8,10 +8,8 @@ Status: open. It is what [store-90](store-90.md) has left.
 
 **Cause.** The saved index says in which file it ends. If that file is gone, a restart takes it for a loss, and the store takes a new id. A save that has failed may still have reached the disk, so later files must stay too.
 
-**Fix.** None yet. A restart would have to tell such a file from a lost one by the log's own record of what was emptied. That was not tried, since it would weaken the check that finds a restored backup.
+**Fix.** The spare of [store-113](store-113.md) also holds 18 inodes, which compaction gives up if it cannot save the index. It is made only while 64 are free. A restart could instead tell such a file from a lost one by the log's own record of what was emptied. That was not tried, since it would weaken the check that finds a restored backup.
 
-**Cost.** None.
+**Cost.** Those inodes.
 
-**Test.** `TestFilesWrittenSinceTheIndexWasSavedAreFreedWithNoFreeInodes` in `internal/storage/store` is marked.
-
-**Meanwhile.** If a peer's disk has run out of inodes (see `df -i`), pruning gives no space back from what the peer wrote just before; nothing is lost, so delete some files there that are not the peer's.
+**Test.** `TestFilesWrittenSinceTheIndexWasSavedAreFreedWithNoFreeInodes` and `TestFilesWrittenSinceTheIndexWasSavedAreFreedOnARealDisk` in `internal/storage/store`.

@@ -244,6 +244,7 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 	if err != nil || newest.Charter.Term != route.Charter.Term {
 		return err
 	}
+	r.cfg.Store.MakeRoomToRemove()
 	if err := r.noteRelease(route.Charter.Prefix, route.Charter.Term); err != nil {
 		return err
 	}

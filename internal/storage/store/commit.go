@@ -111,12 +111,23 @@ func (s *Store) measure() error {
 	}
 	w := &s.writer
 	if w.free = free; s.maxBytes > 0 {
-		free, total = min(free, s.maxBytes-s.diskBytes()), min(total, s.maxBytes)
+		free, total = min(free, s.maxBytes-s.diskBytes()-s.spareBytes()), min(total, s.maxBytes)
 	}
 	w.room, w.unmeasured = free-int64(s.index.UnsavedBytes()), 0
 	w.segmentBytes = min(max(total/32, minSegmentBytes), maxSegmentBytes)
+	if w.refused == nil {
+		w.refused = s.noNewFile()
+	}
 	if s.roomy.Store(w.hasRoom()); w.hasRoom() {
 		w.carried, w.relieved = 0, 0
+	}
+	return nil
+}
+
+// noNewFile returns an error if the disk has room, but could not begin the next segment. No write is admitted then, since any may need one.
+func (s *Store) noNewFile() error {
+	if s.writer.free > 2*proof.MaxBlockBytes && s.medium.FreeFiles() == 0 {
+		return fmt.Errorf("%w: %w", seglog.ErrNoNewFile, syscall.ENOSPC)
 	}
 	return nil
 }
@@ -144,7 +155,9 @@ func (s *Store) refusal() error {
 		}
 		// On a disk that is simply full, the room that is measured decides.
 		if w.refused = s.log.Err(); w.refused == nil && w.free > 2*proof.MaxBlockBytes {
-			w.refused = s.log.Probe(proof.MaxBlockBytes)
+			if w.refused = s.noNewFile(); w.refused == nil {
+				w.refused = s.log.Probe(proof.MaxBlockBytes)
+			}
 		}
 	}
 	if s.unwritable.Store(w.refused != nil); w.refused != nil {

@@ -251,7 +251,10 @@ func (s *Store) retire(c *compaction) error {
 	if err != nil {
 		return err
 	}
-	if err = s.checkpoint(); err != nil {
+	if err = s.checkpoint(); errors.Is(err, ErrFull) && len(victims) > 0 && s.giveUpSpare() {
+		err = s.checkpoint()
+	}
+	if err != nil {
 		// Saving the index takes new files, and only a deletion may make room for them.
 		early := s.deletableUnsaved(victims, err)
 		if len(early) == 0 {

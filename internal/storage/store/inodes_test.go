@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
@@ -103,13 +102,11 @@ func TestAnOrderToPruneFreesSpaceThoughTheLastFileIsFullAndNoOtherCanBeMade(t *t
 
 // The index was last saved when the store was empty.
 func TestFilesWrittenSinceTheIndexWasSavedAreFreedWithNoFreeInodes(t *testing.T) {
-	if knownbug.Open(t, "store-100", "are still used") {
-		return
-	}
-	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
+	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20, KeepsSpare: true})
+	check(r.Maintain(w.Now.Std()))
 	r.reopen()
 	kept, _ := fragment(w, r)
-	r.disk.SetMaxFiles(len(r.disk.Files()))
+	r.disk.TakeFreeInodes()
 	kept, before := append(kept, fillLastFile(w, r)...), r.Usage().Bytes
 	r.persevere()
 	r.mustHave(kept...)
@@ -236,14 +233,12 @@ func TestAStoreWithNoFreeInodesReleasesACopyAndNotesThatFirst(t *testing.T) {
 }
 
 func TestAStoreWithNoFreeByteReleasesACopy(t *testing.T) {
-	if knownbug.Open(t, "store-113", "the store is full") {
-		return
-	}
-	w, r := newWorld(), inMemory(t, store.Options{})
+	w, r := newWorld(), inMemory(t, store.Options{KeepsSpare: true})
 	c := w.commit("atlas", 1, 8000)
-	check(errors.Join(r.write(c), r.Sync()))
-	r.disk.SetCapacity(1)
+	check(errors.Join(r.Maintain(w.Now.Std()), r.write(c), r.Sync()))
+	r.disk.TakeFreeBytes()
 	r.persevere()
+	r.MakeRoomToRemove()
 	if err := release(r, c); err != nil {
 		t.Error(err)
 	}
@@ -261,4 +256,19 @@ func TestPrunesLeaveRoomForAHandoverWithNoFreeInodes(t *testing.T) {
 	c := w.commit("carried", 1, 500_000)
 	check(r.CarryPending(c.proposal(), c.data))
 	check(r.SetNote("note", []byte("value")))
+}
+
+func TestAStoreWithNoFreeInodesAdmitsNoWriteThatItCannotKeep(t *testing.T) {
+	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 64 << 20})
+	check(r.write(w.commit("atlas", 1, 8000)))
+	r.disk.SetMaxFiles(len(r.disk.Files()))
+	for seq := range uint64(1000) {
+		c := w.commit(fmt.Sprint("page ", seq), 1, 8000)
+		if r.Admits(c.Ref().Block, &c.proposal().Change) != nil {
+			return
+		}
+		if err := r.write(c); err != nil {
+			t.Fatalf("write %d was admitted, and then failed: %v", seq, err)
+		}
+	}
 }

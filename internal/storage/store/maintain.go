@@ -41,6 +41,7 @@ type maintenance struct {
 	compaction                *compaction
 	indexFailing              time.Time // since when one read of the index has failed, on a disk that answers
 
+	spared  time.Time
 	tended  time.Time
 	tending []proof.Ref // what is left of the pass over what is set aside or unreadable
 }
@@ -89,6 +90,7 @@ func (s *Store) maintain(now time.Time) error {
 	if err := cmp.Or(s.down, s.log.Err()); err != nil {
 		return err // and not whatever a chore would run into because of it
 	}
+	s.tendSpare(now)
 	if s.maintenance.expiring != nil || due(&s.maintenance.expired, now, expireEvery) {
 		if err := s.step(func() error { return s.expire(proof.At(now), kept) }); err != nil {
 			return err

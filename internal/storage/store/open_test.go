@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -65,23 +64,5 @@ func TestAStoreWritesAgainOnceItsDiskSyncsAgain(t *testing.T) {
 	_ = r.settle()
 	if err := errors.Join(r.write(w.commit("later", 1, 100)), r.Sync()); err != nil {
 		t.Errorf("the disk has been well for an hour: %v", err)
-	}
-}
-
-func TestAStoreWithNoFreeInodesAdmitsNoWriteThatItCannotKeep(t *testing.T) {
-	if knownbug.Open(t, "store-488", "was admitted, and then failed") {
-		return
-	}
-	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 64 << 20})
-	check(r.write(w.commit("atlas", 1, 8000)))
-	r.disk.SetMaxFiles(len(r.disk.Files()))
-	for seq := range uint64(1000) {
-		c := w.commit(fmt.Sprint("page ", seq), 1, 8000)
-		if r.Admits(c.Ref().Block, &c.proposal().Change) != nil {
-			return
-		}
-		if err := r.write(c); err != nil {
-			t.Fatalf("write %d was admitted, and then failed: %v", seq, err)
-		}
 	}
 }

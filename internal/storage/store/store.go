@@ -55,6 +55,9 @@ type Options struct {
 	MaxBytes int64 // on disk, log and index together; zero means no limit
 	Reached  Mark  // as noted in an earlier run; a store that falls short of it takes a new id
 	Log      *slog.Logger
+	// KeepsSpare has the store hold a little of its disk in advance, with which it can free more if others fill the rest.
+	// A peer sets it. It is off for stores that have a disk to themselves, as in the simulator. See journal/bugs/store-113.md.
+	KeepsSpare bool
 }
 
 // A Mark says how much a store has made durable. It never falls, unless the store
@@ -81,6 +84,12 @@ type Medium interface {
 	Fence() error
 	// Space returns how many bytes are free, and how many there are in all.
 	Space() (free, total int64, err error)
+	// FreeFiles returns how many more files can be made, or a huge number if that is not known.
+	FreeFiles() int64
+	// Spare returns how many bytes are held in advance.
+	Spare() int64
+	// SetSpare holds so many bytes and some files, or gives all up if that is zero.
+	SetSpare(bytes int64) error
 	// Go runs upkeep, in the background if it can.
 	Go(func())
 	Close() error
@@ -136,6 +145,7 @@ type Store struct {
 	medium     Medium
 	logger     *slog.Logger
 	maxBytes   int64
+	keepsSpare bool
 	openedAt   Mark
 	id         atomic.Pointer[proof.StoreID]
 	savedID    atomic.Pointer[proof.StoreID]
@@ -195,7 +205,7 @@ func Open(dir string, o Options) (*Store, error) {
 
 // OpenOn opens the store on a medium.
 func OpenOn(medium Medium, o Options) (*Store, error) {
-	s := &Store{maxBytes: o.MaxBytes, logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
+	s := &Store{maxBytes: o.MaxBytes, keepsSpare: o.KeepsSpare, logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
 	s.medium = timedMedium{medium, &s.calls}
 	s.damaged = recent.New[proof.BlockID, proof.Revision](2 * maxLost)
 	if err := s.load(nil, o.Reached); err != nil {

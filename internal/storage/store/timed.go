@@ -62,6 +62,21 @@ func (m timedMedium) Space() (free, total int64, err error) {
 	return m.Medium.Space()
 }
 
+func (m timedMedium) FreeFiles() int64 {
+	defer m.calls.begin().Add(-1)
+	return m.Medium.FreeFiles()
+}
+
+func (m timedMedium) Spare() int64 {
+	defer m.calls.begin().Add(-1)
+	return m.Medium.Spare()
+}
+
+func (m timedMedium) SetSpare(bytes int64) error {
+	defer m.calls.begin().Add(-1)
+	return m.Medium.SetSpare(bytes)
+}
+
 func (m timedMedium) Open(name string) (seglog.File, int64, error) {
 	defer m.calls.begin().Add(-1)
 	f, size, err := m.Medium.Open(name)

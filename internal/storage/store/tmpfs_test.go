@@ -131,3 +131,54 @@ func TestAStoreOnAReadOnlyDiskOpensAndServes(t *testing.T) {
 		}
 	})
 }
+
+// withSpare returns a store that has had a turn of upkeep while it was empty, and then some revisions.
+func withSpare(t *testing.T, dir string, revisions, size int) (w *world, r *rig, all []commit) {
+	w, r = newWorld(), &rig{t: t, dir: filepath.Join(dir, "store"), options: store.Options{KeepsSpare: true}}
+	r.open()
+	check(r.Maintain(w.Now.Std()))
+	r.reopen()
+	for i := range revisions {
+		all = append(all, w.commit(fmt.Sprint(i), 1, size))
+		check(r.write(all[i]))
+	}
+	check(r.Sync())
+	return w, r, all
+}
+
+func TestAStoreWithNoFreeByteReleasesCopiesOnARealDisk(t *testing.T) {
+	const size = 16 << 20
+	onTmpfs(t, size, func(dir string) {
+		_, r, all := withSpare(t, dir, 300, 8000)
+		wantError(t, os.WriteFile(filepath.Join(dir, "filler"), make([]byte, size), 0o600), syscall.ENOSPC)
+		r.persevere()
+		for _, c := range all[1:] {
+			r.MakeRoomToRemove()
+			check(release(r, c))
+		}
+		r.reopen()
+		r.mustHave(all[0])
+		equal(t, "revisions", r.Usage().Revisions, 1)
+	})
+}
+
+// The index was last saved when the store was empty.
+func TestFilesWrittenSinceTheIndexWasSavedAreFreedOnARealDisk(t *testing.T) {
+	onTmpfs(t, 16<<20, func(dir string) {
+		check(syscall.Mount("none", dir, "tmpfs", syscall.MS_REMOUNT, "nr_inodes=200"))
+		w, r, all := withSpare(t, dir, 50, 50_000)
+		for i := 0; os.WriteFile(filepath.Join(dir, fmt.Sprint(i)), nil, 0o600) == nil; i++ {
+		}
+		equal(t, "full, before any write has failed", r.Full(), true)
+		for _, c := range all[:49] {
+			check(r.Remove(c.Ref()))
+		}
+		kept, id, before := append(fillLastFile(w, r), all[49]), r.ID(), r.Usage().Bytes
+		if r.persevere(); r.Usage().Bytes > before*3/4 {
+			t.Errorf("%d bytes of %d are still used", r.Usage().Bytes, before)
+		}
+		r.reopen()
+		r.mustHave(kept...)
+		equal(t, "the id", r.ID(), id)
+	})
+}

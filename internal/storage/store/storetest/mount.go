@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 
@@ -54,6 +55,32 @@ func (m *mount) Space() (free, total int64, err error) {
 		return nil
 	})
 	return free, total, err
+}
+
+func (m *mount) FreeFiles() int64 {
+	free := int64(math.MaxInt64)
+	_ = m.read(func(d *Disk) error {
+		if d.maxFiles > 0 {
+			free = int64(max(d.maxFiles-d.usedFiles(), 0))
+		}
+		return nil
+	})
+	return free
+}
+
+func (m *mount) Spare() (n int64) {
+	_ = m.read(func(d *Disk) error {
+		n = d.spare
+		return nil
+	})
+	return n
+}
+
+func (m *mount) SetSpare(n int64) error {
+	return m.write(func(d *Disk) error {
+		d.spare = min(n, d.spare+d.free())
+		return nil
+	})
 }
 
 func (m *mount) List() (names []string, err error) {

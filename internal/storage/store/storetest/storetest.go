@@ -40,6 +40,7 @@ type contents struct {
 	files    map[string]file
 	table    rows
 	capacity int64
+	spare    int64
 	maxFiles int    // or zero for no limit
 	next     uint64 // what Random returns next
 }
@@ -140,7 +141,20 @@ func (d *Disk) SetCapacity(n int64) { d.edit(func() { d.capacity = n }) }
 // SetMaxFiles sets how many inodes the disk has, or lifts the limit if n is zero. Saving the index needs some for a moment.
 func (d *Disk) SetMaxFiles(n int) { d.edit(func() { d.maxFiles = n }) }
 
-func (d *Disk) canMake(files int) bool { return d.maxFiles == 0 || len(d.files)+files <= d.maxFiles }
+func (d *Disk) canMake(files int) bool { return d.maxFiles == 0 || d.usedFiles()+files <= d.maxFiles }
+
+func (d *Disk) usedFiles() int {
+	if d.spare > 0 {
+		return len(d.files) + filesPerSave
+	}
+	return len(d.files)
+}
+
+// TakeFreeBytes has another program take every free byte.
+func (d *Disk) TakeFreeBytes() { d.edit(func() { d.capacity -= d.free() }) }
+
+// TakeFreeInodes has another program take every free inode.
+func (d *Disk) TakeFreeInodes() { d.edit(func() { d.maxFiles = d.usedFiles() }) }
 
 // LoseIndex deletes the saved index of a store that is not open.
 func (d *Disk) LoseIndex() { d.edit(func() { d.table = nil }) }
@@ -187,7 +201,7 @@ func (d *Disk) Snapshot() *Disk {
 }
 
 func (c *contents) free() int64 {
-	used := c.table.bytes()
+	used := c.table.bytes() + c.spare
 	for _, f := range c.files {
 		used += int64(len(f.data))
 	}
