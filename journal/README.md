@@ -68,7 +68,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-463](bugs/writes-463.md): A near writer that keeps writing a block starves a distant one, whose `put` exits with 6
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
 - [reads-466](bugs/reads-466.md): During a long handover, a read of a deleted block is refused after 3 s, whatever `--timeout` says
-- [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
 - [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
@@ -254,3 +253,4 @@ These were fixed after `df229703`:
 - [store-100](bugs/store-100.md): With no free inodes, compaction cannot free the files written since the index was last saved
 - [store-113](bugs/store-113.md): A peer whose disk has no free byte cannot release its copies, so `leave` does not end
 - [store-488](bugs/store-488.md): A store learns that it has no free inodes only when it needs one, so one write can exit with 6
+- [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted

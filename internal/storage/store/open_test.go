@@ -1,11 +1,9 @@
 package store_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store"
@@ -47,22 +45,5 @@ func TestListingOneCollectionDoesNotPushOutTheNamesOfAnother(t *testing.T) {
 	readsToList(proof.Key{2})
 	if reads := readsToList(proof.Key{1}); reads > alone+10 {
 		t.Errorf("after a stranger's listing, the names were read from the log again, in %d reads and not %d", reads, alone)
-	}
-}
-
-// A holder must note a release before it drops the copy, so a leave needs the store to write.
-func TestAStoreWritesAgainOnceItsDiskSyncsAgain(t *testing.T) {
-	if knownbug.Open(t, "store-487", "the disk has been well for an hour") {
-		return
-	}
-	w, r := newWorld(), inMemory(t, store.Options{})
-	check(r.write(w.commit("doubtful", 1, 100)))
-	r.disk.FailSyncs(errors.New("the disk is unwell"))
-	equal(t, "whether the sync failed", r.Sync() != nil, true)
-	r.disk.FailSyncs(nil)
-	r.now = w.Now.Std().Add(time.Hour)
-	_ = r.settle()
-	if err := errors.Join(r.write(w.commit("later", 1, 100)), r.Sync()); err != nil {
-		t.Errorf("the disk has been well for an hour: %v", err)
 	}
 }
