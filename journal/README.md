@@ -87,7 +87,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
-- [store-484](bugs/store-484.md): Anyone's listings can push a large collection's names out of a member's 128 MiB, and one that was too large is refused until a restart
 - [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
@@ -254,3 +253,4 @@ These were fixed after `df229703`:
 - [store-113](bugs/store-113.md): A peer whose disk has no free byte cannot release its copies, so `leave` does not end
 - [store-488](bugs/store-488.md): A store learns that it has no free inodes only when it needs one, so one write can exit with 6
 - [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
+- [store-484](bugs/store-484.md): Anyone's listings can push a large collection's names out of a member's 128 MiB, and one that was too large is refused until a restart

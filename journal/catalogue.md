@@ -75,7 +75,7 @@ A page must be full unless it is the last, so nobody can slow a listing by sendi
 
 Each step lands alone.
 
-1. **Keep the names on disk.** Today a member reads one record of the log for each block after every start, which on a spinning disk is about three hours for a million (calculated at 10 ms a read). Its 128 MiB can be filled by any stranger's listings, two large collections can push each other out, and one that was too large stays refused until a restart.
+1. **Keep the names on disk.** Today a member reads one record of the log for each block after every start, which on a spinning disk is about three hours for a million (calculated at 10 ms a read). Names beyond its 128 MiB [spill into the index](bugs/store-484.md), but are read again too.
    Add a keyspace of collection and name to the index, and put the name and the tombstone's flag in the head, so that `setHead` can add and delete the key. Fill it for old stores in upkeep, with the cursor in the state, and answer `Indexing` until then. `Store.Names` and the messages stay as they are. Measure the write rate again, since this adds a key for each new block.
 2. **Pass over what is not wanted.** Tombstones are sent, since one member's must outweigh another's old revision, so a prefix with a million deleted names is slow to list. Let members leave out those that have a certificate, and let the tally read any name that not all vouching members list.
    Add a delimiter to a successor of `ListNames`. Until then a caller skips a common prefix by giving it, with the byte 0xff, as `After`, at one sweep for each.

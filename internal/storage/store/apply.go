@@ -41,6 +41,7 @@ func (s *Store) setHead(block proof.BlockID, h *head) {
 	if key := headSpace.key(block[:]); h.newest.IsZero() && h.pendings == 0 {
 		s.index.Delete(key)
 		s.forgive(h.collection, block, proof.Revision{})
+		s.forgetName(h.collection, block)
 		h = noHead
 	} else {
 		s.index.Put(key, s.encode(h))

@@ -30,3 +30,14 @@ func (s *Store) PruneWithoutOrder(block proof.BlockID, reached proof.Revision) e
 
 // LimitNameMemory replaces maxNameMemory.
 func (s *Store) LimitNameMemory(bytes int) { s.names.maxBytes = bytes }
+
+// SpilledKeys counts the keys of the index that are for names.
+func (s *Store) SpilledKeys() (n int) {
+	defer s.lockAll()()
+	for _, ks := range []keyspace{spillSpace, spilledSpace} {
+		for range s.index.Walk(ks.all()) {
+			n++
+		}
+	}
+	return n
+}

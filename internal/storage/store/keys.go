@@ -30,6 +30,8 @@ const (
 	stateSpace     keyspace = 'x' // nothing: state
 
 	certificateSpace keyspace = 'c' // ref: the extent of its certificateRecord
+	spillSpace       keyspace = 'm' // collection and name: the start of its block's id
+	spilledSpace     keyspace = 'k' // block: its key in spillSpace
 )
 
 const refBytes = 32 + 8 + 8 + 32

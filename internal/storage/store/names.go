@@ -15,12 +15,12 @@ import (
 )
 
 // The index knows a block by its id, and only the log has its name. So the names of a collection are read from the log
-// when somebody first lists it, and are then kept in order in memory. Nothing of that is saved. See journal/catalogue.md.
+// when somebody first lists it, and are then kept in order in memory, as far as they fit. A restart reads them again. See journal/catalogue.md.
 
 var (
 	// ErrIndexing reports that a collection's names are not all in order yet. Each call that fails so has taken that further.
 	ErrIndexing = errors.New("the collection's names are still being put in order")
-	// ErrTooManyNames reports a collection whose names do not fit in the memory that a store allows for them.
+	// ErrTooManyNames reports a collection whose names do not fit in the memory that a store allows for them, while its disk has no room for the rest.
 	ErrTooManyNames = errors.New("the collection has too many names here to list")
 )
 
@@ -45,24 +45,27 @@ type Named struct {
 // Names lists the proven blocks of a collection that are under span, and whose names begin with prefix and come after a name.
 // They are in the order of their names' bytes. The list has every such block that was proven before the call, up to limit.
 func (s *Store) Names(collection proof.Key, span proof.Prefix, prefix, after string, limit int) (list []Named, err error) {
-	names, err := s.namesOf(collection)
+	l, names, err := s.namesOf(collection)
 	if names == nil {
 		return nil, err
 	}
-	names.AscendGreaterOrEqual(blockName{name: max(prefix, after+"\x00")}, func(n blockName) bool {
-		if !strings.HasPrefix(n.name, prefix) {
-			return false
+	for n, err := range s.ascend(collection, l, names, max(prefix, after+"\x00")) {
+		if err != nil {
+			return nil, err
+		} else if !strings.HasPrefix(n.name, prefix) {
+			break
 		} else if !span.Covers(proof.Prefix{Bits: n.idStart, Len: 64}) {
-			return true
+			continue
 		}
-		var named Named
-		if named, err = s.describe(proof.NewBlockID(collection, n.name), n.name); !named.Newest.IsZero() {
-			list = append(list, named)
+		named, err := s.describe(proof.NewBlockID(collection, n.name), n.name)
+		if err != nil {
+			return nil, err
+		} else if named.Newest.IsZero() {
+			continue
 		}
-		return err == nil && (limit == 0 || len(list) < limit)
-	})
-	if err != nil {
-		return nil, err
+		if list = append(list, named); len(list) == limit {
+			break
+		}
 	}
 	return list, nil
 }
@@ -87,21 +90,23 @@ func (s *Store) describe(block proof.BlockID, name string) (Named, error) {
 	}
 }
 
-// namesOf returns a copy of a collection's names, or nil if it has none. They may include blocks that have been released since.
-func (s *Store) namesOf(collection proof.Key) (*btree.BTreeG[blockName], error) {
+// namesOf returns a collection's list and a copy of its tree, or nil if it has none. They may include blocks that have been released since.
+func (s *Store) namesOf(collection proof.Key) (*nameList, *btree.BTreeG[blockName], error) {
 	if s.CollectionWeight(collection) == 0 {
-		return view(s, func() (*btree.BTreeG[blockName], error) { return nil, nil }) // which fails if the store is down
+		_, err := view(s, func() (none struct{}, _ error) { return none, nil }) // which fails if the store is down
+		return nil, nil, err
 	}
 	l := s.names.open(collection)
 	l.indexing.Lock()
 	defer l.indexing.Unlock()
 	if l.next != nil {
 		if err := s.indexSome(collection, l); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	// The lock keeps out a recovery, which drops every list.
-	return view(s, func() (*btree.BTreeG[blockName], error) { return s.names.copyOf(collection, l) })
+	tree, err := view(s, func() (*btree.BTreeG[blockName], error) { return s.names.copyOf(collection, l) })
+	return l, tree, err
 }
 
 // indexSome takes one step through the store's blocks. One that is proven after the list was opened is added by [nameLists.note].
@@ -134,7 +139,12 @@ func (s *Store) indexSome(collection proof.Key, l *nameList) error {
 		named, err := s.describe(block, "")
 		if err != nil {
 			return err
-		} else if named.Name != "" && !s.names.note(collection, block, named.Name) {
+		} else if named.Name == "" {
+			continue
+		}
+		if kept, err := s.indexName(collection, block, named.Name); err != nil {
+			return err
+		} else if !kept {
 			break
 		}
 	}
@@ -153,9 +163,11 @@ type nameList struct {
 	next     []byte     // guarded by indexing: the key of the head to go on from, or nil once all have been seen
 
 	// Guarded by the mutex of the nameLists.
-	tree  *btree.BTreeG[blockName] // nil if there are too many
-	bytes int
-	used  uint64
+	tree    *btree.BTreeG[blockName] // nil if there are too many
+	bytes   int
+	used    uint64
+	spilled bool // some are in the index, and not in the tree
+	listed  bool // it has been complete
 }
 
 // nameLists has the lists of the collections that were listed last. The zero value has none.
@@ -196,36 +208,72 @@ func (ls *nameLists) copyOf(collection proof.Key, l *nameList) (*btree.BTreeG[bl
 	case l.next != nil:
 		return nil, ErrIndexing
 	}
+	l.listed = true
 	return l.tree.Clone(), nil
 }
 
-// note adds a name to its collection's list. It reports false if no such list is kept.
-func (ls *nameLists) note(collection proof.Key, block proof.BlockID, name string) bool {
+// hasSpilled fails if the list has been dropped, since the index may then lack its names.
+func (ls *nameLists) hasSpilled(collection proof.Key, l *nameList) (bool, error) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.lists[collection] != l || l.tree == nil {
+		return false, ErrIndexing
+	}
+	return l.spilled, nil
+}
+
+// An overflow says what becomes of a name for which there is no memory.
+type overflow bool
+
+const (
+	evictNames overflow = false // other lists make way
+	spillName  overflow = true  // the caller puts it in the index
+)
+
+// note adds a name to its collection's list, if one is kept. It reports whether the name is in memory.
+func (ls *nameLists) note(collection proof.Key, block proof.BlockID, name string, whenFull overflow) (kept, fits bool) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	l := ls.lists[collection]
 	if l == nil || l.tree == nil {
-		return false
+		return false, false
 	}
-	if _, had := l.tree.ReplaceOrInsert(blockName{name, binary.BigEndian.Uint64(block[:])}); !had {
-		l.bytes += len(name) + nameOverhead
-		ls.bytes += len(name) + nameOverhead
-		ls.makeRoom(l)
+	n, size := blockName{name, binary.BigEndian.Uint64(block[:])}, len(name)+nameOverhead
+	if whenFull == spillName && ls.bytes+size > ls.limit() && !l.tree.Has(n) {
+		l.spilled = true
+		return true, false
 	}
-	return l.tree != nil
+	if _, had := l.tree.ReplaceOrInsert(n); !had {
+		l.bytes += size
+		ls.bytes += size
+		ls.makeRoom(collection, l)
+	}
+	return l.tree != nil, true
 }
 
-// makeRoom drops the lists that were used longest ago. If the one that has grown is too long by itself, it is marked so.
-func (ls *nameLists) makeRoom(grown *nameList) {
-	for ls.bytes > cmp.Or(ls.maxBytes, maxNameMemory) {
-		oldest, collection := grown, proof.Key{}
+func (ls *nameLists) limit() int { return cmp.Or(ls.maxBytes, maxNameMemory) }
+
+// shrunk gives a collection that had too many names another try.
+func (ls *nameLists) shrunk(collection proof.Key) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l := ls.lists[collection]; l != nil && l.tree == nil {
+		delete(ls.lists, collection)
+	}
+}
+
+// makeRoom drops the lists that were used longest ago. If the one that has grown is too long by itself, it is marked so,
+// unless it has been listed, and so may be long only for the names of blocks that have gone since.
+func (ls *nameLists) makeRoom(owner proof.Key, grown *nameList) {
+	for ls.bytes > ls.limit() {
+		oldest, collection := grown, owner
 		for key, l := range ls.lists {
 			if l != grown && l.bytes > 0 && (oldest == grown || l.used < oldest.used) {
 				oldest, collection = l, key
 			}
 		}
 		ls.bytes -= oldest.bytes
-		if oldest.tree, oldest.bytes = nil, 0; oldest != grown {
+		if oldest.tree, oldest.bytes = nil, 0; oldest != grown || grown.listed {
 			delete(ls.lists, collection)
 		}
 	}

@@ -113,8 +113,9 @@ func TestNoStepOfIndexingTakesLongOnASlowDisk(t *testing.T) {
 	})
 }
 
+// The disk has no room for names.
 func TestNamesTakeBoundedMemoryAndAreNeverCutShort(t *testing.T) {
-	r, template := inMemory(t, store.Options{}), newWorldOf(5, 7).commit("template", 1, 1)
+	r, template := inMemory(t, store.Options{MaxBytes: 2 << 20}), newWorldOf(5, 7).commit("template", 1, 1)
 	r.LimitNameMemory(8000) // for about 150 names
 	for round := range 2 {
 		for _, collection := range []proof.Key{{1}, {2}} { // each pushes the other out, which then misses a write
@@ -127,6 +128,68 @@ func TestNamesTakeBoundedMemoryAndAreNeverCutShort(t *testing.T) {
 	wantError(t, errorOf(r.names(proof.Key{2}, proof.Prefix{}, "", "", 0)), store.ErrTooManyNames)
 	wantError(t, errorOf(r.names(proof.Key{3}, proof.Prefix{}, "", "", 0)), store.ErrTooManyNames)
 	equal(t, "the number of names", len(must(r.names(proof.Key{1}, proof.Prefix{}, "", "", 0))), 101)
+	for _, e := range must(r.Scan(proof.Prefix{Len: 1}, proof.Ref{}, 0)) {
+		check(r.Remove(e.Ref))
+	}
+	if _, err := r.names(proof.Key{3}, proof.Prefix{}, "", "", 0); err != nil {
+		t.Errorf("with half of its blocks released: %v", err)
+	}
+}
+
+func TestListingOneCollectionDoesNotPushOutTheNamesOfAnother(t *testing.T) {
+	r, template := inMemory(t, store.Options{}), newWorldOf(5, 7).commit("template", 1, 1)
+	r.LimitNameMemory(8000) // for about 150 names
+	for _, collection := range []proof.Key{{1}, {2}} {
+		addBlocks(r, template, collection, "", 100)
+	}
+	check(r.settle())
+	readsToList := func(collection proof.Key) (reads int) {
+		r.disk.FailReads(func(string, int64, int) error { reads++; return nil })
+		defer r.disk.FailReads(nil)
+		must(r.names(collection, proof.Prefix{}, "", "", 0))
+		return reads
+	}
+	readsToList(proof.Key{1})
+	alone := readsToList(proof.Key{1})
+	readsToList(proof.Key{2})
+	if reads := readsToList(proof.Key{1}); reads > alone+10 {
+		t.Errorf("after a stranger's listing, the names were read from the log again, in %d reads and not %d", reads, alone)
+	}
+}
+
+func TestNamesThatDoNotFitInMemoryAreListedAndLeaveWithTheirBlocks(t *testing.T) {
+	onBoth(t, store.Options{MaxBytes: 64 << 20}, func(t *testing.T, w *world, r *rig) {
+		template, collection := w.commit("template", 1, 1), proof.Key{1}
+		addBlocks(r, template, proof.Key{2}, "other ", 200)
+		want := addBlocks(r, template, collection, "b", 1500)
+		for i, restart := range []func(){func() {}, r.reopen, r.rebuild} {
+			restart()
+			r.LimitNameMemory(8000) // for about 150 names
+			must(r.names(collection, proof.Prefix{}, "", "", 1))
+			equal(t, "the other's names", len(must(r.names(proof.Key{2}, proof.Prefix{}, "", "", 0))), 200)
+			want = append(want, addBlocks(r, template, collection, fmt.Sprint("c", i), 20)...)
+			for _, name := range want[:10] {
+				check(r.Remove(must(r.Top(proof.NewBlockID(collection, name))).Newest.Ref))
+			}
+			want = want[10:]
+			for _, limit := range []int{0, 7, 512} {
+				got := []string{""}
+				for n := 0; n < len(got); {
+					n = len(got)
+					for _, named := range must(r.names(collection, proof.Prefix{}, "", got[n-1], limit)) {
+						got = append(got, named.Name)
+					}
+				}
+				if !slices.Equal(got[1:], want) {
+					t.Fatalf("in pages of %d it lists %d names of %d", limit, len(got)-1, len(want))
+				}
+			}
+		}
+		for _, e := range must(r.Scan(proof.Prefix{}, proof.Ref{}, 0)) {
+			check(r.Remove(e.Ref))
+		}
+		equal(t, "the keys that are left", r.SpilledKeys(), 0)
+	})
 }
 
 func BenchmarkNames(b *testing.B) {

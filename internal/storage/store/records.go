@@ -165,7 +165,7 @@ func (r *proofRecord) apply(s *Store, at seglog.Place) {
 		s.prune(&h, ref, p.KeepFrom)
 	}
 	s.setHead(ref.Block, &h)
-	s.names.note(p.Collection, ref.Block, p.Name)
+	s.noteName(p.Collection, ref.Block, p.Name)
 }
 
 // An amendRecord gives a proof a new standing. It names the proof's record,
