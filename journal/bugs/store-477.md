@@ -8,7 +8,12 @@ Status: open. Listed as `store-131`.
 
 **Cause.** An earlier release noted a half-done prune only in the index.
 
-**Fix.** None is known. Nothing in that store tells the two cases apart, so the peer would have to ask the other members.
+**Fix.** None can exist within the store. Take two histories under `b1b6fac`, in which the same revisions are written, and the disk then refuses the record of an order to prune.
+In the first, the store has already dropped revision 1 from its index. In the second it has dropped nothing, but has found the bytes of revision 1 damaged, and no longer points to them. In both, compaction deletes the file with those bytes and keeps the one with the proof.
+Only the index told the two apart. Without it, either log has a proof with no bytes and no proven order, and a store that takes the first for a prune hides a true loss in the second. P76 forbids that too, and a false alarm is the lesser harm.
+
+The other members can tell only if more than f of them kept their indexes, since they have no order to show, and fewer could be lying. If they have not, the same argument holds for the whole cohort.
+Where they have, a peer could take their word. [store-130](store-130.md) built that for `move`, and it was deleted again. It was not tried for peers: it would be the only way in which a peer drops a proof for good without the owner's order.
 
 **Cost.** None.
 
