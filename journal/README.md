@@ -80,10 +80,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-5](bugs/writes-5.md): A silent member can hold up conditional writes to a block on which a revocation cut a write short
 - [writes-12](bugs/writes-12.md): A silent member can hold up a prune behind a write that ran into the quota at only one or two members
 - [writes-43](bugs/writes-43.md): Two liars can lure a write that keeps losing races at one or two members
-- [store-113](bugs/store-113.md): A peer whose disk has no free byte cannot release its copies, so `leave` does not end
-- [store-100](bugs/store-100.md): With no free inodes, compaction cannot free the files written since the index was last saved
-- [writes-63](bugs/writes-63.md): Two liars can keep a write from a member that has just moved far away
-- [writes-71](bugs/writes-71.md): Two liars can spend a write's wait for a term on searches
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB

@@ -29,9 +29,9 @@ These are its own figures, which we have not repeated. Its `docs/performance.md`
 
 | bug | here |
 |---|---|
-| [reads-400](bugs/reads-400.md), [reads-401](bugs/reads-401.md), [transport-400](bugs/transport-400.md), [transport-230](bugs/transport-230.md), [outside-170](bugs/outside-170.md), [writes-63](bugs/writes-63.md), [writes-71](bugs/writes-71.md) | Brought over, each with its test, which fails on `df229703`. |
+| [reads-400](bugs/reads-400.md), [reads-401](bugs/reads-401.md), [transport-400](bugs/transport-400.md), [transport-230](bugs/transport-230.md), [outside-170](bugs/outside-170.md), [writes-63](bugs/writes-63.md), [writes-71](bugs/writes-71.md), [store-100](bugs/store-100.md), [store-113](bugs/store-113.md) | Brought over, each with its test, which fails on `df229703`. |
 | [repair-94](bugs/repair-94.md), [transport-181](bugs/transport-181.md), a part of [transport-100](bugs/transport-100.md) | Open. Their fixes are parts of the redesigns. |
-| [store-100](bugs/store-100.md), [store-113](bugs/store-113.md), [verdict-61](bugs/verdict-61.md) | Open. Their files there describe fixes that have yet to be brought over. |
+| [verdict-61](bugs/verdict-61.md) | Open. Its fix was tried here, and leaves out honest members that are far away. |
 | A store stops at about 16 TiB, and scrubs a terabyte in 11 months. A steward drops heartbeats beyond 32,768. A raise takes effect at its epoch even if it then costs a quorum. `--home=~/peer` makes a folder named `~`. | Leads. That work reports and mends them, and we have not yet shown them here. |
 
 ## How to bring it back
