@@ -117,8 +117,8 @@ func (a *Archive) checkReplacement(ctx context.Context, name string, b base, tre
 	case b.holds.Unknown != nil && lone:
 		what = "could not be read, and this one file would take the place of all that it has"
 	case b.holds.Unknown != nil:
-		if added, err := a.Added(ctx, name); err != nil && !errors.Is(err, errListGap) {
-			return errKindUnknown(name, err)
+		if added, err := a.Added(ctx, name); err != nil {
+			return b.holds.errUnidentified(name, err)
 		} else if !added {
 			what = "could not be read, and is not in the list of folders"
 		}

@@ -302,6 +302,29 @@ func TestABlockIsStillPutWhereItsNameCannotBeReadPlainly(t *testing.T) {
 	}
 }
 
+// The only holders of a revision's bytes are away, and so are too many of those of the list. Nothing is wrong with the input.
+func TestAWriteThatCannotFindOutWhatItReplacesIsRefused(t *testing.T) {
+	for _, list := range []error{client.ErrRefused, client.ErrAbsent} { // before the write-off, and after it
+		a, m := newArchive()
+		a.timeout /= 100
+		m.save("tree", "a block", 1)
+		a.blocks = troubled{collection: rotten{m, m.revisions["tree"][0].Revision}, get: func(name string) error {
+			if IsPartOfList(name) {
+				return errors.Join(list, client.ErrGap)
+			}
+			return nil
+		}}
+		a.chunks = a.blocks
+		_, _, putErr := a.PutBlock(t.Context(), "tree", func() (*client.Block, error) { return m.save("tree", "another", 2) })
+		_, addErr := a.Add(t.Context(), treeOf(t, "a", "b"), "tree", AddOptions{})
+		for write, err := range map[string]error{"put": putErr, "add": addErr} {
+			if !errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrBadInput) || len(m.revisions["tree"]) > 1 {
+				t.Errorf("with a list that is %v, %s gives %v", list, write, err)
+			}
+		}
+	}
+}
+
 // loneMember is a hasty collection whose other members never answer.
 type loneMember struct{ hasty }
 

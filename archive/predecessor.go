@@ -63,8 +63,8 @@ func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecess
 		return old, false, fmt.Errorf("%w: a folder was added as %q, and revision %v could not be read", ErrWouldReplace, name, old.Revision)
 	case added:
 		return old, false, fmt.Errorf("%w: a folder was added as %q, and may be its newest revision; %w", ErrWouldReplace, name, client.ErrGap)
-	case errors.Is(doubt, errListGap) && old.Unknown != nil:
-		return old, false, fmt.Errorf("%w: revision %v of %q could not be read, and may be a folder that the list has lost", ErrWouldReplace, old.Revision, name)
+	case doubt != nil && old.Unknown != nil:
+		return old, false, old.errUnidentified(name, doubt)
 	case doubt != nil && !errors.Is(doubt, errListGap): // where every cohort has a gap, plain writes must still be saved
 		return old, false, errKindUnknown(name, doubt)
 	}
@@ -76,6 +76,11 @@ func errKindUnknown(name string, why error) error {
 		why = fmt.Errorf("%w: %w", client.ErrRefused, why)
 	}
 	return fmt.Errorf("nothing was written, since it is not known whether %q holds a folder: %w", name, why)
+}
+
+// errUnidentified refuses a write over a revision that could not be read, when the list of folders cannot say what it is either.
+func (p Predecessor) errUnidentified(name string, doubt error) error {
+	return fmt.Errorf("%w; revision %v could not be read: try again, or if it is lost, give --replace (over HTTP, ?replace)", errKindUnknown(name, doubt), p.Revision)
 }
 
 // peek reads a block's newest proof, and its bytes if it may be a manifest. Its answer is confirmed, or has a gap. A read gives up
