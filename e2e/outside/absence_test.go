@@ -137,8 +137,8 @@ func TestWritesReturnAfterEachHalfHasBeenAway(t *testing.T) {
 // change places. Together the absences outlast a write-off, but neither does, so nothing is excused.
 func TestTwoShortAbsencesExcuseNoStaleRead(t *testing.T) {
 	onlyIfLong(t)
-	const absence = 30 * time.Second // a write-off takes 40 s
-	n := startNetwork(t, 14)
+	const absence = 30 * time.Second // which is longer than the write-off of `up`
+	n := foundNetwork(t, 14, map[string]string{"write_off": "40s"}, "--timing", "local")
 	l := n.startLoad()
 	peers := n.withRole("peer")
 	shelf := l.shelve("shelf", 40)
