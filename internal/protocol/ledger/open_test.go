@@ -73,3 +73,24 @@ func TestAnAllegationCanEndAfterItsPeerHasLeft(t *testing.T) {
 		t.Error("the allegation is open, and no member is asked about it")
 	}
 }
+
+// Three members are back a minute before a write-off's time is over, and it takes five minutes to merge them.
+func TestAGapIsNotWrittenOffWhileThoseWhoHaveReturnedAreMerged(t *testing.T) {
+	if knownbug.Open(t, "handover-522", "written off, though the missing were back in time") {
+		return
+	}
+	n := newNetwork(t, 10, public, func(g *proof.Genesis) { g.SeatsPerPeer = 1 })
+	sleepers, back := n.members(n.first())[:3], n.now.Add(n.g.Timing.WriteOff-proof.Duration(time.Minute))
+	n.loseOldMembers()
+	n.kill(sleepers...)
+	if n.run(back.Std().Sub(n.now.Std())); !n.first().Incomplete() {
+		t.Fatal("the cohort is not looking for them")
+	}
+	for _, p := range sleepers {
+		p.down = false
+	}
+	n.observe(n.stewards, false, sleepers...)
+	if n.run(5 * time.Minute); n.count(record.WrittenOff) > 0 {
+		t.Error("the gap is written off, though the missing were back in time")
+	}
+}
