@@ -253,3 +253,4 @@ These were fixed after `df229703`:
 - [store-484](bugs/store-484.md): Anyone's listings can push a large collection's names out of a member's 128 MiB, and one that was too large is refused until a restart
 - [archive-520](bugs/archive-520.md): In an outage, `put` called sound input bad
 - [outside-521](bugs/outside-521.md): The test of two short absences had two long ones
+- [outside-523](bugs/outside-523.md): The check from outside forbade a mark that P48 demands

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,9 +45,10 @@ func (n *network) verify(c *call, scratch string, proof, data []byte) {
 	os.WriteFile(file, data, 0o644)
 	var v struct{ Verdict, Revision, Name, Collection string }
 	r := lanternpost(scratch, proof, "verify", "--json", "--genesis", n.Genesis, "-", file)
-	if r.decode(&v) != nil || v.Verdict != "anchored" && v.Verdict != "undated" || v.Revision != c.Revision.String() || v.Name != c.Block || v.Collection != n.Collection {
+	if r.decode(&v) != nil || !slices.Contains([]string{"anchored", "undated", "unanchored"}, v.Verdict) || v.Revision != c.Revision.String() || v.Name != c.Block || v.Collection != n.Collection {
 		c.BadProof = r.String()
 	}
+	c.Verdict = v.Verdict
 }
 
 // A shell is a user of the command line, with a home and so floors of its own.
@@ -102,7 +104,9 @@ func (s *shell) do(c *call, data []byte) {
 		c.Content = digest(data)
 	}
 	c.Dubious, c.Caveat = c.Op == get && (answer.Forked || !answer.Anchored && !answer.Undated), r.caveat
-	c.Doubtful = !beforeCaveats && c.Op == get && (!answer.Fresh && c.Want == none || answer.Unconfirmed || answer.Gap || c.Dubious)
+	unconfirmed := !answer.Fresh && c.Want == none || answer.Unconfirmed || answer.Gap
+	c.Unsure = c.Dubious && !answer.Forked && unconfirmed
+	c.Doubtful = !beforeCaveats && c.Op == get && (unconfirmed || c.Dubious)
 	if err != nil || answer.Size != len(data) {
 		c.Code, c.Said = otherError, r.String()
 	}

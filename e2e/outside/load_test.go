@@ -238,6 +238,26 @@ func (l *load) finish(since time.Duration) {
 	if *long {
 		l.endsWell()
 	}
+	if l.faults == withinF {
+		l.readStamps()
+	}
+}
+
+// readStamps waits for the timely stamp of each revision that a read found unanchored with too few members in reach.
+func (l *load) readStamps() {
+	l.net.t.Helper()
+	for _, read := range l.calls() {
+		if !read.Unsure || stampWasAway(read, l.calls()) {
+			continue
+		}
+		eventually(l.net.t, fmt.Sprintf("%s %v is anchored", read.Block, read.Revision), func() error {
+			c := &call{Client: fmt.Sprint("reader", now()), Op: get, Block: read.Block, Want: read.Revision}
+			if l.call(l.net.newShell(), c, 0); c.Verdict != "anchored" {
+				return fmt.Errorf("%+v", c)
+			}
+			return nil
+		})
+	}
 }
 
 // readWinners reads each revision that a conflict has named since a moment, and that no call has seen.

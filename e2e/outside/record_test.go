@@ -56,6 +56,8 @@ type call struct {
 	Content      string   `json:",omitzero"` // a digest; no two puts send the same bytes
 	Fresh, Gap   bool     `json:",omitzero"`
 	Dubious      bool     `json:",omitzero"` // a read was forked or unanchored
+	Unsure       bool     `json:",omitzero"` // it was only unanchored, and too few members were in reach to confirm it
+	Verdict      string   `json:",omitzero"` // of the offline verifier, on a valid proof
 	Doubtful     bool     `json:",omitzero"` // what a command has printed calls for a caveat
 	Caveat       bool     `json:",omitzero"` // it has exited with one
 	Cause        string   `json:",omitzero"` // whom the gateway blames
@@ -147,13 +149,13 @@ var rules = []rule{
 		}
 		return c.Code != refused
 	}},
-	{"proof verifies", anyFaults, func(c *call) bool { return c.Code == done }, func(c *call, _ []*call) bool {
-		return c.BadProof != ""
+	{"proof verifies", anyFaults, func(c *call) bool { return c.Code == done }, func(c *call, block []*call) bool {
+		return c.BadProof != "" || c.Verdict == "unanchored" && !stampWasAway(c, block)
 	}},
 	{"a caveat exactly in doubt", anyFaults, func(c *call) bool { return c.Doubtful || c.Caveat }, func(c *call, _ []*call) bool {
 		return c.Doubtful != c.Caveat
 	}},
-	{"anchored and unforked", withinF, readBack, func(c *call, _ []*call) bool { return c.Dubious }},
+	{"anchored and unforked", withinF, readBack, func(c *call, block []*call) bool { return c.Dubious && !stampWasAway(c, block) }},
 	{"nothing invented", anyFaults, readBack, unless(func(c, w *call) bool {
 		return w.isWrite() && w.Content == c.Content && w.Began < c.Ended
 	})},
@@ -212,6 +214,14 @@ var rules = []rule{
 		}
 		return !mayBeReplaced(c, block) && !mayBeCommittedAgain(c, block)
 	}},
+}
+
+// stampWasAway reports whether a read that could not be confirmed was unanchored only because those who had the stamp were away.
+// The reader could not tell its copy from a forgery, so it had to mark it. A later read must have shown the timely stamp.
+func stampWasAway(c *call, block []*call) bool {
+	return c.Unsure && slices.ContainsFunc(block, func(later *call) bool {
+		return c.Ended < later.Began && later.Revision == c.Revision && later.Content == c.Content && later.Verdict == "anchored"
+	})
 }
 
 // sighting returns the first call that saw a revision, or nil.

@@ -59,6 +59,29 @@ func TestEachRuleCatchesItsViolation(t *testing.T) {
 	}
 }
 
+func TestAnUnanchoredReadPassesOnlyIfItWasUnconfirmedAndItsStampTurnsUp(t *testing.T) {
+	r1, r2 := revision{1, 1}, revision{1, 2}
+	read := func(content string, r revision, verdict string, unsure bool) call {
+		return call{Op: get, Content: content, Revision: r, Verdict: verdict, Dubious: verdict == "unanchored", Unsure: unsure}
+	}
+	unsure, stamped := read("a", r1, "unanchored", true), read("a", r1, "anchored", false)
+	for i, reads := range [][]call{
+		{unsure, stamped},
+		{unsure},
+		{stamped, unsure},
+		{unsure, read("a", r1, "undated", false)},
+		{unsure, read("b", r2, "anchored", false)},
+		{read("a", r1, "unanchored", false), stamped},
+	} {
+		_, broken := judge(inTurn(append([]call{{Op: put, Content: "a", Revision: r1}, {Op: put, Content: "b", Revision: r2}}, reads...)...))
+		for _, rule := range []string{"proof verifies", "anchored and unforked"} {
+			if (len(broken[rule]) == 0) != (i == 0) {
+				t.Errorf("record %d breaks %q %d times", i, rule, len(broken[rule]))
+			}
+		}
+	}
+}
+
 func TestAnAddMayConflictOnlyWithAWriteThatCanHaveComeBetween(t *testing.T) {
 	cut, saved := call{Op: put, Content: "cut short", Code: unknown}, call{Op: put, Content: "saved", Revision: revision{1, 1}}
 	add := call{Op: put, Content: "late", OnParent: true, Code: conflict}
