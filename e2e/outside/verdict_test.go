@@ -277,9 +277,11 @@ func TestAFindingOfLossOutlivesThoseWhoMadeIt(t *testing.T) {
 	l.faults = anyFaults
 	_, data := l.save("letter", 5000)
 	id, founders := n.blockID("letter"), n.withRole("peer")
+	n.signal(syscall.SIGSTOP, founders...) // or one could mend its copy from another whose turn has yet to come
 	for _, peer := range founders {
 		n.flip(peer, within(data))
 	}
+	n.signal(syscall.SIGCONT, founders...)
 	n.asStranger("get", "letter", "--timeout", "3s")
 	loss := func(f finding) bool { return f.Kind == "loss" && f.Block == id && !f.Resolved }
 	n.reported("the loss", loss)
