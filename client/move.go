@@ -291,17 +291,35 @@ func (m *move) readBack(ctx context.Context, mayWrite bool) (lost error) {
 		if m.moved[i].IsZero() || r.Unsaved || r.Proof().Proposal.Size == 0 {
 			continue
 		}
-		bounded, cancel := WithTimeout(ctx, m.Timeout)
-		b, err := m.to.Get(bounded, m.name, GetOptions{Revision: m.moved[i]})
-		if cancel(); err != nil && !errors.Is(err, ErrRefused) {
-			return err
-		}
-		if m.lost[i] = err != nil || !b.Kept; m.lost[i] && !mayWrite {
+		var err error
+		if m.lost[i], err = m.isLost(ctx, m.moved[i]); err != nil {
+			return fmt.Errorf("read back revision %v: %w", m.moved[i], err)
+		} else if m.lost[i] && !mayWrite {
 			lost = errors.Join(lost, fmt.Errorf("%w: it is revision %v here, and the block has been changed since; "+
 				"get revision %v from the old network, and put it again", errCopyLost, m.moved[i], r.Revision()))
 		}
 	}
 	return lost
+}
+
+// isLost reports whether the new network has lost the bytes of a revision. That takes its cohort's word, which a failed read is not.
+func (m *move) isLost(ctx context.Context, revision proof.Revision) (bool, error) {
+	get := func(noBytes bool) (*Block, error) {
+		ctx, cancel := WithTimeout(ctx, m.Timeout)
+		defer cancel()
+		return m.to.Get(ctx, m.name, GetOptions{Revision: revision, NoBytes: noBytes})
+	}
+	b, unread := get(false)
+	if errors.Is(unread, ErrRefused) {
+		b, _ = get(true)
+	}
+	switch {
+	case b != nil && !b.Kept && !b.Unsure:
+		return true, nil
+	case unread == nil && !b.Kept:
+		return false, errCopyLost
+	}
+	return false, unread
 }
 
 // logHere lists the block in the new network, and notes whether it has a gap there.

@@ -832,6 +832,23 @@ func TestTheOwnersPutIsPutBackThoughTheNewCohortOnceHadAGap(t *testing.T) {
 	r.require(mended && now[len(now)-1] == "good", "the block has %q, and the error is %v", now, err)
 }
 
+// A rot makes every member answer as one that has lost the bytes of some revisions.
+type rot struct {
+	rpc.Caller
+	lost func(proof.Revision) bool
+}
+
+func (r rot) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	r.Caller.Go(to, request, timeout, func(reply wire.Message, err error) {
+		if head, ok := reply.(*wire.Head); ok && r.lost(head.Revision) {
+			if head.Held = false; head.Copy != nil {
+				head.Copy.Bytes = nil
+			}
+		}
+		done(reply, err)
+	})
+}
+
 func TestAMoveDoesNotCountACopyWhoseBytesTheNewNetworkHasLost(t *testing.T) {
 	slow.Test(t)
 	n := startTwoNetworks(t)
@@ -848,12 +865,8 @@ func TestAMoveDoesNotCountACopyWhoseBytesTheNewNetworkHasLost(t *testing.T) {
 			i := slices.IndexFunc(log, func(b *client.Block) bool { return b.Revision == revision })
 			return i >= 0 && before[i] == "draft"
 		}
-		var drops atomic.Pointer[func(wire.Message) bool]
-		drops.Store(new(func(request wire.Message) bool {
-			query, ok := request.(*wire.Query)
-			return ok && lost(query.Revision)
-		}))
-		to := dialCensored(r.next, &drops)
+		to, err := client.Dial(client.Config{Genesis: r.next.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return rot{c, lost} }})
+		r.next.Must(err)
 		_, err = to.Client(r.next.Owner, nil).Move(t.Context(), r.from, r.history())
 		to.Close()
 		_, now := r.log(r.atNext)
@@ -864,4 +877,23 @@ func TestAMoveDoesNotCountACopyWhoseBytesTheNewNetworkHasLost(t *testing.T) {
 			r.require(errors.Is(err, client.ErrRefused), "the move cannot write the draft again, and gives %v", err)
 		}
 	}
+}
+
+func TestAMoveDoesNotTakeSilenceForALostCopy(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("draft", "final")
+	_, err := r.move(mishap{})
+	r.require(err == nil, "move: %v", err)
+	_, before := r.log(r.atNext)
+	var drops atomic.Pointer[func(wire.Message) bool]
+	drops.Store(new(func(request wire.Message) bool {
+		query, ok := request.(*wire.Query)
+		return ok && !query.Revision.IsZero()
+	}))
+	to := dialCensored(r.next, &drops)
+	defer to.Close()
+	_, err = to.Client(r.next.Owner, nil).Move(t.Context(), r.from, r.history())
+	_, now := r.log(r.atNext)
+	r.require(errors.Is(err, client.ErrRefused) && slices.Equal(now, before), "the move gives %v, and leaves %q", err, now)
 }

@@ -39,7 +39,7 @@ func (g Reading) unlessPruned() (Reading, error) {
 		if g.Verdict() == proof.Undated && served.Verdict() == proof.Undated && dated.Verdict() == proof.Unanchored {
 			dated, unsure = served, true // their senders have not been asked for the stamp, and may have it
 		}
-		g.Verified, g.Unsure = dated, unsure
+		g.Verified, g.Unsure, g.Kept = dated, unsure, r.tally.Result(&g.route.Charter.Charter).Kept
 	}
 	g.Unsure = g.Unsure || !ruledOut
 	return g, nil
