@@ -59,6 +59,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger, which `findings` does not show
 - [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another
+- [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
@@ -254,3 +255,7 @@ These were fixed after `df229703`:
 - [archive-520](bugs/archive-520.md): In an outage, `put` called sound input bad
 - [outside-521](bugs/outside-521.md): The test of two short absences had two long ones
 - [outside-523](bugs/outside-523.md): The check from outside forbade a mark that P48 demands
+- [archive-620](bugs/archive-620.md): A stall during a second `move` wrote old revisions over the newest
+- [stewards-621](bugs/stewards-621.md): `reseed -o` gave the home the stewards' addresses of the file that it replaced
+- [outside-622](bugs/outside-622.md): `up` did not resume if a steward's successor lost its folder too
+- [reads-623](bugs/reads-623.md): An early backup of a home could not read its collection while the stewards were down

@@ -147,3 +147,17 @@ func TestUpResumesThoughAStewardHasLostItsFolder(t *testing.T) {
 	n.stranger(t).reads("deed", "before", "--strict")
 	n.owner(t).put("deed", "after")
 }
+
+func TestAnEarlyBackupOfAHomeReadsWhileTheStewardsAreDown(t *testing.T) {
+	n := ownNetwork(t, "--peers", "4", "--stewards", "1")
+	dir, backup := t.TempDir(), t.TempDir()
+	owner := userOf(t, dir, "--genesis", n.Genesis)
+	owner.expect(3, "", "get", "deed", "--collection", n.owner(t).run("key")) // which makes a key only to read
+	check(t, exec.Command("cp", "-a", dir+"/.", backup).Run())
+	owner.run("register", n.owner(t).run("invite", "collection", "--quota", "10GB"))
+	owner.put("deed", "signed")
+	check(t, syscall.Kill(home.Holder(n.Nodes[0].Dir), syscall.SIGKILL))
+	if out, err := userOf(t, backup).command("get", "deed").Output(); string(out) != "signed" { // it is unconfirmed once the leases end
+		t.Errorf("the backup reads %q: %v", out, err)
+	}
+}

@@ -149,12 +149,20 @@ func (g *globals) connect(f func(*client.Client) error) error {
 		defer cancel()
 		if _, err := c.Network().Writers(ctx, c.Collection()); errors.Is(err, client.ErrAbsent) {
 			return badInput("the key in %s was made only to read, and is not registered; %s", dir, advice)
-		} else if err != nil {
-			return fmt.Errorf("find out whether the key in %s has a collection: %w", dir, err)
+		} else if err != nil && !g.hasBlocks(c) {
+			return fmt.Errorf("find out whether the key in %s has a collection, since no --collection is given: %w", dir, err)
 		}
 		home.NoteRegistered(dir)
 		return f(c)
 	})
+}
+
+// hasBlocks reports whether the peers show a block of the collection, which proves without the stewards that it is registered.
+func (g *globals) hasBlocks(c *client.Client) bool {
+	ctx, cancel := g.bound(interruptible())
+	defer cancel()
+	page, err := c.List(ctx, client.ListOptions{Limit: 1})
+	return err == nil && len(page.Entries) > 0
 }
 
 // dial is connect for work that needs nothing to be in the home's own collection.

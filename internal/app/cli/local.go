@@ -35,7 +35,7 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 		if node.Role == localnet.Steward {
 			args = append(args, "--consensus", node.Consensus)
 			for _, lost := range n.LostStewards {
-				if lost != node {
+				if lost.Name != node.Name {
 					args = append(args, "--without", lost.ID.String())
 				}
 			}

@@ -105,8 +105,9 @@ func learnFrom(path, dir string, genesis *proof.Genesis) ([]proof.Contact, error
 	} else if old.Network != genesis.Network {
 		return nil, badInput("%s is the genesis of another network, and is never replaced", path)
 	}
-	for _, changes := range []proof.Genesis{*genesis, *old} {
-		changes.Seeds = nil // so that the home keeps its own
+	for _, from := range []*proof.Genesis{genesis, old} {
+		changes := *genesis // so that the home keeps its stewards' addresses, and its seeds
+		changes.Successions, changes.Seeds = from.Successions, nil
 		if err := home.SetGenesis(dir, &changes); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}

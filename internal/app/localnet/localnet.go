@@ -88,7 +88,7 @@ type Network struct {
 	Owner   proof.Secret // of Home: the inviter, and the first collection's owner
 	Nodes   []*Node      // stewards first
 
-	LostStewards []*Node // those of Nodes whose folders no longer have their keys
+	LostStewards []LostSteward
 
 	ports ports.Pool
 	lock  io.Closer // on the folder
@@ -196,9 +196,6 @@ func (n *Network) resume() (err error) {
 	for _, node := range n.Nodes {
 		node.Dir = filepath.Join(n.Dir, node.Name)
 		if node.Role != Peer {
-			if node.hasLostKey() {
-				n.LostStewards = append(n.LostStewards, node)
-			}
 			continue
 		}
 		// A peer whose folder is gone comes back as a new one. A damaged one will say so itself.
@@ -206,6 +203,7 @@ func (n *Network) resume() (err error) {
 			node.ID = secret.Key()
 		}
 	}
+	n.findLostStewards()
 	n.Stop() // whatever an earlier run left behind
 	var moved []*string
 	var displaced []*Node
@@ -235,15 +233,6 @@ func (n *Network) add(role Role) (*Node, error) {
 	node.ID = secret.Key()
 	n.Nodes = append(n.Nodes, node)
 	return node, n.take(node.addrs())
-}
-
-// hasLostKey reports whether the node's folder has been emptied, or has another key. A folder that is merely damaged may yet be mended.
-func (node *Node) hasLostKey() bool {
-	if home.IsNew(node.Dir) {
-		return true
-	}
-	secret, err := home.Identity(node.Dir)
-	return err == nil && secret.Key() != node.ID
 }
 
 func (node *Node) addrs() []*string {

@@ -1,0 +1,43 @@
+package localnet
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
+)
+
+func TestAStewardThatWasReplacedIsMissedUnderItsNewKey(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	n := open(t, t.TempDir())
+	n.Close()
+	stewards, genesis := n.All(Steward), *n.Genesis
+	must(os.RemoveAll(stewards[0].Dir))
+	successor, err := home.Identity(stewards[0].Dir)
+	must(err)
+	change := proof.Succession{From: 2, Stewards: slices.Clone(genesis.Stewards)}
+	change.Stewards[0].ID = successor.Key()
+	for seat := 1; seat < len(stewards); seat++ {
+		secret, err := home.Identity(stewards[seat].Dir)
+		must(err)
+		change.Retiring.Add(seat, secret.Sign(change.Digest(genesis.Network)))
+	}
+	genesis.Successions = []proof.Succession{change}
+	must(home.SetGenesis(stewards[1].Dir, &genesis))
+
+	n = open(t, n.Dir)
+	if n.Close(); len(n.LostStewards) > 0 {
+		t.Errorf("%s is missed, though it has been replaced", n.LostStewards[0].Name)
+	}
+	must(os.RemoveAll(stewards[0].Dir))
+	if lost := open(t, n.Dir).LostStewards; len(lost) != 1 || lost[0].ID != successor.Key() {
+		t.Errorf("the others would go on without %+v, and not without the successor", lost)
+	}
+}
