@@ -214,7 +214,7 @@ func (n *Network) resume() (err error) {
 			}
 		}
 	}
-	if err := n.checkNotRunning(slices.Compact(displaced)); err != nil {
+	if err := n.checkNotRunning(slices.Compact(displaced), twinPatience); err != nil {
 		return err
 	}
 	return n.take(moved)

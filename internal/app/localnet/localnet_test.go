@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
@@ -97,4 +98,44 @@ func TestACopyOfAFolderDoesNotRunBesideItsOriginal(t *testing.T) {
 	node.Serve(rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { return wire.Fail(wire.ErrUnsupported) }))
 	twin.Close()
 	refused(dir, "a peer that was started by hand")
+}
+
+// An earlier release does not know our requests, and shows only its key.
+func TestANodeThatAnswersNoRequestIsATwinOnlyIfItHasTheKey(t *testing.T) {
+	n := open(t, t.TempDir())
+	peer := n.All(Peer)[0]
+	own, _ := home.Identity(peer.Dir)
+	contact, _ := peer.contact()
+	for i, secret := range []proof.Secret{own, n.Owner} {
+		node, err := transport.New(transport.Config{Network: proof.Hash{1}, Identity: secret, Listen: contact.Addrs, Log: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := n.checkNotRunning(n.Nodes, time.Minute); errors.Is(err, ErrTwin) != (i == 0) {
+			t.Errorf("with key %d: got %v", i, err)
+		}
+		node.Close()
+	}
+}
+
+// The system still accepts connections for a process that is suspended.
+func TestACopyDoesNotRunBesideASuspendedNode(t *testing.T) {
+	n := open(t, t.TempDir())
+	tcp, err := net.Listen("tcp", n.Nodes[0].Listen)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tcp.Close()
+	if err := n.checkNotRunning(n.Nodes[:1], 10*time.Millisecond); err != nil {
+		t.Errorf("beside a program that has only TCP: %v", err)
+	}
+	udp, err := net.ListenPacket("udp", n.Nodes[0].Listen)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer udp.Close()
+	n.Close()
+	if _, err := Open(n.Dir, DefaultPlan(12, 4)); !errors.Is(err, ErrTwin) {
+		t.Errorf("got %v, want ErrTwin", err)
+	}
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"net"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/transport"
-	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"golang.org/x/sync/errgroup"
+
+	"lanternpost.org/lanternpost/internal/transport/p2p"
 )
 
 // ErrTwin reports that the same network is running from another folder.
@@ -21,32 +21,29 @@ const twinPatience = 3 * time.Second
 
 // checkNotRunning asks whoever has these nodes' addresses whether they have their keys too. That finds the
 // twins that hold no claim: nodes that were started by hand, or by an earlier release.
-func (n *Network) checkNotRunning(nodes []*Node) error {
-	if len(nodes) == 0 {
-		return nil
-	}
-	caller, err := transport.New(transport.Config{Network: n.Genesis.Network, Log: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		return err
-	}
-	defer caller.Close()
-	ctx, cancel := context.WithCancel(context.Background())
+func (n *Network) checkNotRunning(nodes []*Node, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	link := rpc.NewLink(ctx, caller)
+	checks, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodes {
-		if contact, err := node.contact(); err == nil { // or else it had no address, and nobody can be there
-			link.Ask(contact, new(wire.AskWaiting), twinPatience)
-		}
+		checks.Go(func() error {
+			switch err := p2p.CheckKey(ctx, node.Listen, node.ID); {
+			case err == nil:
+				return fmt.Errorf("%w: its node %s answers", ErrTwin, node.ID.Short())
+			case errors.Is(err, context.DeadlineExceeded) && takenForUDP(node.Listen):
+				return fmt.Errorf("a program has %s and is silent, as a suspended node would be; if it is one, %w", node.Listen, ErrTwin)
+			}
+			return nil
+		})
 	}
-	for until := link.Now().Add(twinPatience); link.Waiting() > 0; {
-		a, ok := link.Next(until)
-		if !ok {
-			break
-		}
-		_, err := rpc.As[*wire.Waiting](a)
-		if _, refuses := errors.AsType[*wire.Failure](err); err == nil || refuses {
-			return fmt.Errorf("%w: its node %s answers", ErrTwin, a.From.ID.Short())
-		}
+	return checks.Wait()
+}
+
+// takenForUDP tells a node, which has its port for both TCP and UDP, from most other programs.
+func takenForUDP(addr string) bool {
+	c, err := net.ListenPacket("udp", addr)
+	if err == nil {
+		c.Close()
 	}
-	return nil
+	return err != nil
 }
