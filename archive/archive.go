@@ -117,10 +117,11 @@ func (a *Archive) pause(ctx context.Context, attempt int) bool {
 	}
 }
 
-// persist runs f, and again if the network could not answer.
+// persist runs f, and again if the network could not answer. A caller in a hurry gets no more attempts after the time of one call.
 func (a *Archive) persist(ctx context.Context, f func() error) error {
+	late := time.Now().Add(cmp.Or(a.timeout, client.DefaultTimeout))
 	for attempt := 1; ; attempt++ {
-		if err := f(); attempt == attempts || !passing(err) || !a.pause(ctx, attempt) {
+		if err := f(); attempt == attempts || !passing(err) || hurried(ctx) && !time.Now().Before(late) || !a.pause(ctx, attempt) {
 			return err
 		}
 	}

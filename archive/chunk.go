@@ -110,34 +110,38 @@ func (a *Archive) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
 	return a.chunk(ctx, id, func(int) {})
 }
 
-func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int)) ([]byte, error) {
-	search := func(look func(context.Context, string, proof.Hash, func(int)) (*client.Block, []byte, error)) (plain []byte, err error) {
-		err = a.persist(ctx, func() (err error) {
-			plain, _, err = hedge(ctx, &a.reads, id.names(), func(ctx context.Context, _ int, name string, alive func()) ([]byte, error) {
-				_, plain, err := look(ctx, name, id.Hash, func(bytes int) { alive(); progress(bytes) })
-				return plain, err
-			})
-			return err
+// search makes one attempt at a chunk, under all its names.
+func (a *Archive) search(ctx context.Context, id ChunkID, progress func(bytes int)) ([]byte, error) {
+	inAnyName := func(look func(context.Context, string, proof.Hash, func(int)) (*client.Block, []byte, error)) ([]byte, error) {
+		plain, _, err := hedge(ctx, &a.reads, id.names(), func(ctx context.Context, _ int, name string, alive func()) ([]byte, error) {
+			_, plain, err := look(ctx, name, id.Hash, func(bytes int) { alive(); progress(bytes) })
+			return plain, err
 		})
 		return plain, err
 	}
-	plain, err := a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() ([]byte, error) {
-		var covered atomic.Bool // some name has a revision that is not the chunk, and so a history worth reading
-		plain, err := search(func(ctx context.Context, name string, hash proof.Hash, progress func(int)) (*client.Block, []byte, error) {
-			b, plain, err := a.inNewest(ctx, name, hash, progress)
-			covered.CompareAndSwap(false, errors.Is(err, errOtherRevision))
-			return b, plain, err
-		})
-		if !errors.Is(err, client.ErrAbsent) && !(errors.Is(err, client.ErrRefused) && covered.Load()) {
-			return plain, err
-		}
-		plain, older := search(a.inHistory)
-		if errors.Is(older, client.ErrAbsent) && errors.Is(older, client.ErrGap) && !errors.Is(err, client.ErrGap) {
-			return nil, fmt.Errorf("%w; %w", err, client.ErrGap)
-		} else if errors.Is(older, client.ErrAbsent) {
-			return nil, err // which says whether there is a gap
-		}
-		return plain, older
+	var covered atomic.Bool // some name has a revision that is not the chunk, and so a history worth reading
+	plain, err := inAnyName(func(ctx context.Context, name string, hash proof.Hash, progress func(int)) (*client.Block, []byte, error) {
+		b, plain, err := a.inNewest(ctx, name, hash, progress)
+		covered.CompareAndSwap(false, errors.Is(err, errOtherRevision))
+		return b, plain, err
+	})
+	if !errors.Is(err, client.ErrAbsent) && !(errors.Is(err, client.ErrRefused) && covered.Load()) {
+		return plain, err
+	}
+	plain, older := inAnyName(a.inHistory)
+	if errors.Is(older, client.ErrAbsent) && errors.Is(older, client.ErrGap) && !errors.Is(err, client.ErrGap) {
+		return nil, fmt.Errorf("%w; %w", err, client.ErrGap)
+	} else if errors.Is(older, client.ErrAbsent) {
+		return nil, err // which says whether there is a gap
+	}
+	return plain, older
+}
+
+func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int)) (plain []byte, err error) {
+	// Readers share an attempt, and each decides for itself whether to make another.
+	err = a.persist(ctx, func() (err error) {
+		plain, err = a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() ([]byte, error) { return a.search(ctx, id, progress) })
+		return err
 	})
 	// Not ErrAbsent: the folder is there, and a part of it cannot be had.
 	switch {

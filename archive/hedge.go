@@ -59,6 +59,7 @@ func (h hopeless) Unwrap() error { return h.error }
 
 // hedge tries a chunk's names in turn, and goes on to the next when one fails or is late. It returns
 // the first success and its salt. The error is client.ErrAbsent only if that was the answer for every name.
+// For a caller in a hurry, one refusal starts all the rest.
 func hedge[T any](ctx context.Context, p *pace, names []string, try func(ctx context.Context, salt int, name string, alive func()) (T, error)) (none T, salt int, err error) {
 	type outcome struct {
 		value T
@@ -103,7 +104,11 @@ func hedge[T any](ctx context.Context, p *pace, names []string, try func(ctx con
 			if err == nil || errors.Is(err, client.ErrAbsent) && (!absent || errors.Is(o.err, client.ErrGap)) {
 				err = o.err
 			}
-			if ended++; o.salt == begun-1 {
+			if ended++; !absent && hurried(ctx) {
+				for range len(names) - begun {
+					next()
+				}
+			} else if o.salt == begun-1 {
 				next()
 			}
 		}

@@ -189,8 +189,6 @@ These were fixed after `df229703`:
 - [archive-430](bugs/archive-430.md): A mirror is stuck once a file has become a folder, or the reverse
 - [stewards-428](bugs/stewards-428.md): `reseed -o` took a change of stewards out of the file that it replaced
 - [stewards-429](bugs/stewards-429.md): `reseed` left a published genesis with no seeds
-- [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory
-- [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
 - [stewards-433](bugs/stewards-433.md): `reseed -o` published the former host name of a seed, and not the new one
 - [archive-434](bugs/archive-434.md): `wget -c` failed on an unchanged `index.html`
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
@@ -259,3 +257,6 @@ These were fixed after `df229703`:
 - [stewards-621](bugs/stewards-621.md): `reseed -o` gave the home the stewards' addresses of the file that it replaced
 - [outside-622](bugs/outside-622.md): `up` did not resume if a steward's successor lost its folder too
 - [reads-623](bugs/reads-623.md): An early backup of a home could not read its collection while the stewards were down
+- [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory
+- [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
+- [outside-605](bugs/outside-605.md): A copy of `up`'s folder started beside an older or suspended original

@@ -8,15 +8,10 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 )
 
 func TestARequestForAChunkKeepsToTheGatewaysTimeout(t *testing.T) {
 	onlyIfLong(t)
-	if knownbug.OpenTimed(t, "archive-432", "the chunk was refused only after") {
-		return
-	}
 	n := startNetwork(t, 7)
 	addFile(t, n, "papers", []byte("x"))
 	home, _ := n.newHome()
@@ -33,9 +28,6 @@ func TestARequestForAChunkKeepsToTheGatewaysTimeout(t *testing.T) {
 
 func TestStalledReadersOfAListOfFoldersHoldAChunkEachAtMost(t *testing.T) {
 	onlyIfLong(t)
-	if knownbug.OpenTimed(t, "archive-431", "stalled readers took") {
-		return
-	}
 	const folders, readers, cacheMiB = 600, 40, 16
 	n := startNetwork(t, 7)
 	script{t, n, n.Home}.exits(done, "add", texts{"a": "a"}.write(t), "box", "--title", strings.Repeat("t", 250), "--note", strings.Repeat("n", 4000))

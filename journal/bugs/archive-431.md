@@ -1,6 +1,6 @@
 # archive-431: Each stalled reader of a list of folders holds a whole list in memory
 
-Status: open. Listed as `gateway/4`.
+Status: fixed. Listed as `gateway/4`.
 
 **Found by.** An independent test of the gateway.
 
@@ -8,8 +8,8 @@ Status: open. Listed as `gateway/4`.
 
 **Cause.** Each handler keeps its list, with every folder's note, until the last byte is written.
 
-**Fix.** None yet. The reply could be rendered first, and sent through the shared bodies that `?log` has.
+**Fix.** A list of folders, as JSON, HTML or WebDAV, is written out before any of it is sent. One of over a chunk goes through the shared, bounded bodies that `?log` had.
 
-**Cost.** None so far.
+**Cost.** A list of over 1 MiB can get 503 while other long lists fill their room.
 
-**Test.** `TestStalledReadersOfAListOfFoldersHoldAChunkEachAtMost` in `e2e/outside`, with `-long`, which is expected to fail.
+**Test.** `TestStalledReadersOfAListOfFoldersHoldAChunkEachAtMost` in `e2e/outside`, with `-long`.

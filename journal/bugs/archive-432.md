@@ -1,6 +1,6 @@
 # archive-432: In an outage a request for a chunk takes 70 s to fail
 
-Status: open. Listed as `gateway/6`.
+Status: fixed. Listed as `gateway/6`.
 
 **Found by.** An independent test of the gateway.
 
@@ -8,8 +8,8 @@ Status: open. Listed as `gateway/6`.
 
 **Cause.** A chunk's eight names are tried four times, and only each single call is bounded.
 
-**Fix.** None yet.
+**Fix.** Until its reply has begun, a gateway tries all the other names at once when one is refused, and begins no new attempt after the time of one call. A single deadline would have been wrong: a chunk that was saved under a later name is found only after the first has failed.
 
-**Cost.** None so far.
+**Cost.** A refusal can still take as long as two calls. A request no longer waits out an outage that is longer than that, unless its download is under way.
 
-**Test.** `TestARequestForAChunkKeepsToTheGatewaysTimeout` in `e2e/outside`, with `-long`, which is expected to fail.
+**Test.** `TestAReaderInAHurryGivesUpAChunkInTheTimeOfTwoCalls` in `archive`, and `TestARequestForAChunkKeepsToTheGatewaysTimeout` in `e2e/outside`, with `-long`.

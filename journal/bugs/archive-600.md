@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** The cache takes the `Range` out, and `wget` skips as many bytes of the whole reply as it has. A new run has no cookie. With `--no-cookies`, or a proxy that drops cookies too, the same can happen within one run.
 
-**Fix.** None. The gateway gets exactly the request of a plain `wget`, which must be served, so only a reply that `wget` itself treats differently could help. We tried 206 with a range from the first byte: plain `wget` takes it, and `wget -c` fails. But it also fails on a file that never changed, and HTTP forbids 206 where no range was asked for. The documented command uses `-m` and not `-c`.
+**Fix.** None. The gateway gets exactly the request of a plain `wget`, which must be served, so only a reply that `wget` itself treats differently could help. We tried 206 with a range from the first byte: plain `wget` takes it, and `wget -c` fails. But it also fails on a file that never changed, and HTTP forbids 206 where no range was asked for. The documented command has no `-c`.
 
 **Cost.** None so far.
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -23,6 +22,8 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead && r.Method != methodPropfind {
 		return notAllowed(w, filesMethods)
 	}
+	ctx, _ := archive.Hurry(r.Context())
+	r = r.WithContext(ctx)
 	segments, err := splitPath(r.URL)
 	if err != nil {
 		return err
@@ -42,7 +43,7 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	case isRclone(r) && strings.HasSuffix(r.URL.Path, "/"):
 		return sendToWebDAV(w, r)
 	case len(segments) == 1:
-		return g.serveFolders(w, r, a)
+		return g.logs.sendWritten(w, func(w http.ResponseWriter) error { return g.serveFolders(w, r, a) })
 	}
 	t, err := readTerms(r)
 	if err != nil {
@@ -105,7 +106,8 @@ func (g *gateway) chunk(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	data, err := a.Chunk(r.Context(), id)
+	ctx, _ := archive.Hurry(r.Context())
+	data, err := a.Chunk(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -186,7 +188,7 @@ func (g *gateway) serveFile(w http.ResponseWriter, r *http.Request, folder *arch
 		writeBody(w, r, f.body[from:to])
 		return nil
 	}
-	return g.stream(w, r, status, from == 0, folder.Read(r.Context(), f.Entry, from, to))
+	return g.stream(w, r, status, folder, f.Entry, from, to)
 }
 
 // readWhole returns a small file with its bytes, and caches it.
@@ -228,9 +230,10 @@ const fileOverheadBytes = 512
 
 // stream sends a body as its chunks come. The status waits for the first, so that a failure can still have its own.
 // After that, the caller learns of one from a body that is shorter than its Content-Length.
-func (g *gateway) stream(w http.ResponseWriter, r *http.Request, status int, atStart bool, body iter.Seq2[[]byte, error]) error {
+func (g *gateway) stream(w http.ResponseWriter, r *http.Request, status int, folder *archive.Folder, e archive.Entry, from, to int64) error {
+	ctx, relax := archive.Hurry(r.Context())
 	begun := false
-	for data, err := range body {
+	for data, err := range folder.Read(ctx, e, from, to) {
 		if err != nil && !begun {
 			return err
 		} else if err != nil {
@@ -240,7 +243,8 @@ func (g *gateway) stream(w http.ResponseWriter, r *http.Request, status int, atS
 			break
 		}
 		if h := w.Header(); !begun {
-			if begun = true; atStart {
+			relax() // a download that is under way is worth waiting for
+			if begun = true; from == 0 {
 				h["Content-Type"] = kindOfStart(h["Content-Type"], data)
 			}
 			w.WriteHeader(status)

@@ -56,7 +56,7 @@ type Config struct {
 	// Timeout is the flag --timeout, whose comment in internal/app/cli says why it is off. See journal/slow-lines.md.
 	Timeout    time.Duration // of one whole call to the network; zero bounds only its time without progress
 	Pages      http.Handler  // the dashboard and the reading room, which take all other paths
-	CacheBytes int           // of memory for folders' chunks and files, and for long lists of revisions
+	CacheBytes int           // of memory for folders' chunks and files, and for long lists
 	Metrics    *prometheus.Registry
 	Log        *slog.Logger
 }

@@ -21,12 +21,14 @@ func (g *gateway) folders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	list, err := g.list(w, r, a, r.URL.Query().Has("strict"))
-	if err != nil || endedByCondition(w, r) {
-		return err
-	}
-	return sendList(w, list.Folders, func(f archive.Summary) (any, error) {
-		return map[string]any{"name": f.Name, "title": f.Title, "revision": f.Revision}, nil
+	return g.logs.sendWritten(w, func(w http.ResponseWriter) error {
+		list, err := g.list(w, r, a, r.URL.Query().Has("strict"))
+		if err != nil || endedByCondition(w, r) {
+			return err
+		}
+		return sendList(w, list.Folders, func(f archive.Summary) (any, error) {
+			return map[string]any{"name": f.Name, "title": f.Title, "revision": f.Revision}, nil
+		})
 	})
 }
 
@@ -110,7 +112,7 @@ func (l *lists[K, L]) leave(key K, q *listQueue[L]) {
 	}
 }
 
-// sendList sends a JSON list one item at a time, so that a slow reader holds no copy of it.
+// sendList writes a JSON list one item at a time.
 func sendList[T any](w http.ResponseWriter, items []T, describe func(T) (any, error)) error {
 	w.Header().Set("Content-Type", "application/json")
 	io.WriteString(w, "[")

@@ -8,9 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strconv"
-	"sync"
-	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
@@ -21,24 +18,17 @@ const (
 	logsAtOnce = 8
 	// leastLogBytes holds the replies for some twelve thousand revisions.
 	leastLogBytes = 32 << 20
-	// logPieceBytes is how much of a long reply a reader has to itself.
-	logPieceBytes = 32 << 10
 )
-
-var errLogsFull = fmt.Errorf("%w: this gateway is busy with other long lists of revisions", client.ErrRefused)
 
 // logs bounds the memory of all the lists of revisions that a gateway is making or sending.
 type logs struct {
 	shared   lists[logKey, logReply]
 	fetching chan struct{} // has an element for each long history that is being fetched
-	limit    int           // of the bytes in sending, unless that has only one reply
-
-	mu      sync.Mutex
-	sending map[[sha256.Size]byte]*longBody
+	*bodies
 }
 
 func newLogs(limit int) *logs {
-	return &logs{fetching: make(chan struct{}, logsAtOnce), limit: limit, sending: make(map[[sha256.Size]byte]*longBody)}
+	return &logs{fetching: make(chan struct{}, logsAtOnce), bodies: &bodies{limit: limit, sending: make(map[[sha256.Size]byte]*longBody)}}
 }
 
 type logKey struct {
@@ -54,14 +44,6 @@ type logReply struct {
 	body           []byte
 	// sum is the same for bodies that can stand in for each other. Their bytes seldom are, since each member has its own stamps.
 	sum [sha256.Size]byte
-}
-
-// A longBody is a body of over a chunk, of which all its readers share one copy.
-type longBody struct {
-	size    int    // never changes
-	bytes   []byte // nil once it has had to make room
-	readers int
-	due     time.Time // when a line of 1 Mbit/s would have carried it to its first reader, and to each later one as far as that has got
 }
 
 // serveLog lists a block's revisions with their proofs, newest first. It is the only way to get a tombstone's proof.
@@ -100,7 +82,7 @@ func (l *logs) read(ctx context.Context, key logKey, fetch func(client.LogOption
 			defer func() { <-l.fetching }()
 		}
 		if turnedAway {
-			return nil, errLogsFull
+			return nil, errListsFull
 		} else if err != nil {
 			return nil, err
 		}
@@ -140,77 +122,8 @@ func newLogReply(history []*client.Block) (*logReply, error) {
 
 // send sends a reply, or refuses to if it is long and there is no room. The caller must not keep the reply meanwhile.
 func (l *logs) send(w http.ResponseWriter, reply *logReply) error {
-	size, sum := len(reply.body), reply.sum
-	var long *longBody
-	if size > proof.MaxBlockBytes {
-		if long = l.hold(sum, reply.body); long == nil {
-			return errLogsFull
-		}
-		defer l.release(sum, long)
-		size = long.size
-	}
-	h := w.Header()
-	h["Lanternpost-Fresh"] = truth[reply.fresh]
+	w.Header()["Lanternpost-Fresh"] = truth[reply.fresh]
 	mark(w, reply.caveat, reply.undated)
-	h.Set("Content-Type", "application/json")
-	h.Set("Content-Length", strconv.Itoa(size))
-	if long == nil {
-		w.Write(reply.body)
-		return nil
-	}
-	// Each piece is a copy, or a reader that stalls would keep the whole body in memory after it had made room.
-	piece := make([]byte, logPieceBytes)
-	for sent, began := 0, time.Now(); sent < size; {
-		n := l.copyPiece(piece, long, sent, began)
-		if n == 0 {
-			panic(http.ErrAbortHandler)
-		} else if _, err := w.Write(piece[:n]); err != nil {
-			break
-		}
-		sent += n
-	}
-	return nil
-}
-
-// hold returns the shared copy of a body, or nil if there is no room for it. Bodies that are overdue make room, the most overdue first.
-func (l *logs) hold(sum [sha256.Size]byte, body []byte) *longBody {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for l.sending[sum] == nil {
-		need, first := len(body), sum
-		for other, b := range l.sending {
-			if need += b.size; first == sum || b.due.Before(l.sending[first].due) {
-				first = other
-			}
-		}
-		switch {
-		case need <= l.limit || len(l.sending) == 0:
-			l.sending[sum] = &longBody{size: len(body), bytes: body, due: time.Now().Add(strangerLimit * time.Duration(1+len(body)/proof.MaxBlockBytes))}
-		case time.Now().After(l.sending[first].due):
-			l.sending[first].bytes = nil
-			delete(l.sending, first)
-		default:
-			return nil
-		}
-	}
-	l.sending[sum].readers++
-	return l.sending[sum]
-}
-
-func (l *logs) release(sum [sha256.Size]byte, b *longBody) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if b.readers--; b.readers == 0 && l.sending[sum] == b {
-		delete(l.sending, sum)
-	}
-}
-
-// copyPiece copies from an offset in a body for a reader that began at some time, and copies nothing if that has had to make room.
-func (l *logs) copyPiece(piece []byte, b *longBody, offset int, began time.Time) int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if due := began.Add(strangerLimit * time.Duration(1+offset/proof.MaxBlockBytes)); due.After(b.due) {
-		b.due = due
-	}
-	return copy(piece, b.bytes[min(offset, len(b.bytes)):])
+	w.Header().Set("Content-Type", "application/json")
+	return l.sendBody(w, http.StatusOK, reply.body, reply.sum)
 }

@@ -64,7 +64,7 @@ func TestSlowReadersOfLongLogsShareOneCopyWithinALimit(t *testing.T) {
 		if runtime.GC(); second.body.Value() != nil {
 			t.Error("the second reader has a copy of its own")
 		}
-		finish("another long log", sendSlowly(l, 'b', long), 0, errLogsFull)
+		finish("another long log", sendSlowly(l, 'b', long), 0, errListsFull)
 		finish("a short log", sendSlowly(l, 'b', long-1), long-1, nil)
 		finish("the second reader", second, long, nil)
 

@@ -57,7 +57,7 @@ func resourceOf(e archive.Entry) resource {
 // that one is missing would give an entry a second status, which rclone can take for its absence.
 func (g *gateway) propfind(w http.ResponseWriter, r *http.Request, a *archive.Archive, segments []string) error {
 	if len(segments) == 0 {
-		return g.propfindFolders(w, r, a)
+		return g.logs.sendWritten(w, func(w http.ResponseWriter) error { return g.propfindFolders(w, r, a) })
 	}
 	t, err := readTerms(r)
 	if err != nil {
