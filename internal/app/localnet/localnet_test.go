@@ -107,13 +107,16 @@ func TestANodeThatAnswersNoRequestIsATwinOnlyIfItHasTheKey(t *testing.T) {
 	own, _ := home.Identity(peer.Dir)
 	contact, _ := peer.contact()
 	for i, secret := range []proof.Secret{own, n.Owner} {
-		node, err := transport.New(transport.Config{Network: proof.Hash{1}, Identity: secret, Listen: contact.Addrs, Log: slog.New(slog.DiscardHandler)})
+		node, err := transport.New(transport.Config{Network: n.Genesis.Network, Identity: secret, Listen: contact.Addrs, Log: slog.New(slog.DiscardHandler)})
 		if err != nil {
 			t.Fatal(err)
 		}
+		checked := make(chan struct{})
+		node.Serve(rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { <-checked; return wire.Fail(wire.ErrUnsupported) }))
 		if err := n.checkNotRunning(n.Nodes, time.Minute); errors.Is(err, ErrTwin) != (i == 0) {
 			t.Errorf("with key %d: got %v", i, err)
 		}
+		close(checked)
 		node.Close()
 	}
 }
