@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 )
 
 func TestATreeThatIsPartlyUnmountedDoesNotReplaceItsFolder(t *testing.T) {
@@ -34,5 +36,22 @@ func TestATreeThatIsPartlyUnmountedDoesNotReplaceItsFolder(t *testing.T) {
 	check(t, os.Chtimes(mounted+"/media/disk", time.Time{}, time.Unix(1e9, 0))) // as rsync would
 	if f, _ := add(t, a, mounted, "tree"); f.Files != 1 {
 		t.Errorf("the folder has %d files after one of two was deleted", f.Files)
+	}
+}
+
+func TestAMountPointWithAMarkerInItIsKnownToo(t *testing.T) {
+	if knownbug.Open(t, "archive-625", "the tree was saved without the disk's files") {
+		return
+	}
+	a, _ := newArchive()
+	mounted, unmounted := treeOf(t, "notes"), treeOf(t, "notes")
+	for dir, file := range map[string]string{mounted: "scans", unmounted: "NOT_MOUNTED"} {
+		check(t, os.Mkdir(dir+"/disk", 0o755))
+		write(t, dir+"/disk/"+file, noise(10))
+	}
+	time.Sleep(2100 * time.Millisecond)
+	add(t, a, mounted, "tree")
+	if _, err := a.Add(t.Context(), unmounted, "tree", AddOptions{}); err == nil {
+		t.Error("the tree was saved without the disk's files")
 	}
 }
