@@ -39,7 +39,7 @@ func (r *Repairer) serveSample(m *wire.AskSample) (*wire.Sample, error) {
 	return sample, err
 }
 
-// isShown reports whether a member that claims the i'th revision of the page gives a true sample of its bytes.
+// isShown reports whether the first member that claims the i'th revision of the page gives a true sample of its bytes.
 // One that fails is asked for no other.
 func (d *download) isShown(i int, ref proof.Ref) bool {
 	proposal, err := d.r.cfg.Store.Proposal(ref)
@@ -52,9 +52,8 @@ func (d *download) isShown(i int, ref proof.Ref) bool {
 		}
 		request := &wire.AskSample{Ref: ref, Leaf: uint32(d.r.randomBelow(math.MaxInt32))}
 		sample, err := rpc.Call[*wire.Sample](d.link, h.Contact, request, patience)
-		if h.failed = err != nil || !piece.SampleMatches(sample, proposal, request.Leaf); !h.failed {
-			return true
-		}
+		h.failed = err != nil || !piece.SampleMatches(sample, proposal, request.Leaf)
+		return !h.failed
 	}
 	return false
 }
