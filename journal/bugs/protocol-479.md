@@ -10,6 +10,7 @@ Status: open. Listed as `K18`.
 
 **Fix.** None exists for files that have been exported. Retired stewards can sign a false epoch that has the form of a true one, and the file has nothing else to show which it is. So the genesis file would have to tell them apart unaided, which takes some bytes for every epoch that there ever was.
 Stewards' keys that are erased as time passes could cure later files. That takes a new kind of signature and proof, and was not tried.
+An independent review found that this holds for the genesis alone. `verify` could also take the epoch log as a second file, which would be a feature. The two cases without a stamp are not covered by this argument.
 
 **Cost.** None.
 

@@ -10,6 +10,7 @@ Status: open.
 
 **Fix.** None exists in this format. A bridge is made of hashes of other epochs, which that genesis cannot know, so an altered one looks just like a sound one. To refuse both would refuse sound proofs, against P46.
 A file that also carried the changes of stewards could be checked. `df229703` could not read it, and it was not tried.
+An independent review found that this holds for exit code 7. `verify` could say that the genesis is too old to check the bridge, and would then say so of sound proofs too.
 
 **Cost.** None.
 

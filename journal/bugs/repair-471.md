@@ -10,6 +10,7 @@ Status: open. Listed as `K2`.
 
 **Fix.** None can exist while a holder ever releases a copy, as P58 needs it to. Bad members can keep the bytes, and so pass every test, until it has done so.
 To wait for all seven would only raise the number from five to seven. It would also let one member that gives no receipt keep every leaver for ever, which is within f.
+An independent review found that this holds, but named a partial cure that has not been tried: a holder that is not leaving could keep its copy until it has seven receipts or needs the room.
 
 **Cost.** None.
 

@@ -10,6 +10,7 @@ Status: open. Listed as `K1`.
 
 **Fix.** None can exist. P19 has a write saved while two members are dead, so the writer must be content with what five say. Take that run, and a second in which the two are honest but cut off, and the five are bad: they send the same messages, and then delete their copies.
 The writer sees the same in both, so it calls both saved, and in the second nobody has the bytes. To wait for more peers would break P19, and as many bad ones could do the same. P4 states the bound.
+An independent review found that this holds.
 
 **Cost.** None.
 
