@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"lanternpost.org/lanternpost/internal/base/slow"
 	peerd "lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -170,40 +172,85 @@ func TestAPeersHomeAndDashboardFollowTheCouncil(t *testing.T) {
 	})
 }
 
-// The second history has more blocks than the true one, but has not come to the epoch at which the council changed.
+// secondHistories has the log between checkpoints for secondHistoryWithMoreBlocks, in which a block counts as 16 KiB.
+var secondHistories = map[string]int{"with a checkpoint": 100 * 16 << 10, "without": 0}
+
+// secondHistoryWithMoreBlocks returns seven running stewards, and the owner of a collection that only the true history has.
+// The four founders have a history with more blocks, which has not come to the epoch at which the council changed.
+func secondHistoryWithMoreBlocks(t *testing.T, checkpointBytes int) (n *network, founders []*daemon, owner proof.Key) {
+	n = newNetwork(t)
+	founders = slices.Clone(n.stewards)
+	n.start(founders...)
+	restore := n.backUpAll(founders)
+	owner = n.register(founders[0])
+	newcomers := n.growToSeven()
+	n.stopAll()
+	restore(founders...)
+	for _, d := range founders {
+		d.config.CheckpointBytes = checkpointBytes
+	}
+	n.start(founders...)
+	for i := range byte(60) { // each takes two blocks, and no epoch
+		n.commit(founders[0], n.inviter, &record.Cancel{Invitation: proof.Hash{i}})
+	}
+	n.launch(newcomers...)
+	for _, d := range newcomers {
+		n.awaitWait(d, wire.WaitContradicted)
+	}
+	return n, founders, owner
+}
+
+// giveUpHistory stops a steward, and leaves it only its key.
+func (n *network) giveUpHistory(d *daemon) {
+	d.stop()
+	d.config.Dir, d.config.CheckpointBytes = n.TempDir(), 0
+	n.must(home.SetIdentity(d.config.Dir, d.identity))
+}
+
 func TestIntactStewardsOutlastASecondHistoryWithMoreBlocksAndFewerEpochs(t *testing.T) {
 	slow.Test(t)
-	const blockBytes = 16 << 10
-	for name, checkpointBytes := range map[string]int{"with a checkpoint": 100 * blockBytes, "without": 0} {
+	for name, checkpointBytes := range secondHistories {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := newNetwork(t)
-			founders := slices.Clone(n.stewards)
-			n.start(founders...)
-			restore := n.backUpAll(founders)
-			owner := n.register(founders[0])
-			newcomers := n.growToSeven()
-			n.stopAll()
-			restore(founders...)
+			n, founders, owner := secondHistoryWithMoreBlocks(t, checkpointBytes)
 			for _, d := range founders {
-				d.config.CheckpointBytes = checkpointBytes
-			}
-			n.start(founders...)
-			for i := range byte(60) { // each takes two blocks, and no epoch
-				n.commit(founders[0], n.inviter, &record.Cancel{Invitation: proof.Hash{i}})
-			}
-
-			n.launch(newcomers...)
-			for _, d := range newcomers {
-				n.awaitWait(d, wire.WaitContradicted)
-			}
-			for _, d := range founders {
-				d.stop()
-				d.config.Dir, d.config.CheckpointBytes = t.TempDir(), 0
-				n.must(home.SetIdentity(d.config.Dir, d.identity))
+				n.giveUpHistory(d)
 			}
 			n.start(founders...)
 			insist[*wire.Collections](n, n.client, founders[0], &wire.FetchCollection{Owner: owner})
 		})
 	}
+}
+
+// Each founder starts from its key alone while those after it still run with the second history.
+func TestFoundersThatAreWipedOneAtATimeTakeTheTrueHistory(t *testing.T) {
+	slow.Test(t)
+	for name, checkpointBytes := range secondHistories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, founders, owner := secondHistoryWithMoreBlocks(t, checkpointBytes)
+			for _, d := range founders {
+				n.giveUpHistory(d)
+				n.launchUntilItHasBlocks(d)
+			}
+			for _, d := range founders {
+				insist[*wire.Collections](n, n.client, d, &wire.FetchCollection{Owner: owner})
+			}
+		})
+	}
+}
+
+func (n *network) launchUntilItHasBlocks(d *daemon) {
+	metrics := prometheus.NewRegistry()
+	d.config.Metrics = metrics
+	n.launch(d)
+	n.eventually("fetch blocks", func() error {
+		families, err := metrics.Gather()
+		for _, f := range families {
+			if f.GetName() == "lanternpost_steward_block" && f.GetMetric()[0].GetGauge().GetValue() > 0 {
+				return nil
+			}
+		}
+		return errors.Join(err, errors.New("it has none"))
+	})
 }

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A failed write ends that run of consensus wherever it happens. If the disk is full, the steward says so, waits until a megabyte can be written, and starts again. It does the same at its own start.
 
-**Cost.** None. CometBFT can still panic if the disk fills in the instant in which it begins a new file of its log, once in 10 MB.
+**Cost.** None. A panic if the disk filled just as the log began a new file was left, and is fixed as [stewards-28](stewards-28.md).
 
 **Test.** `TestAStewardWithAFullDiskSaysSoAndWaits` in `internal/steward`.

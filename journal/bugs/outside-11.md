@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Any error from the system about that log ends the run of consensus. The steward says so, waits until its disk takes writes, and starts the next run.
 
-**Cost.** None. A steward that starts on such a disk still exits with an error, and CometBFT still panics if the disk cannot even list the folder of its log.
+**Cost.** None. A steward that starts on such a disk still exits with an error. A panic if the disk could not list the folder of the log was left, and is fixed as [stewards-28](stewards-28.md).
 
 **Test.** `TestTheLedgerGoesOnAfterStewardsCouldNotWriteTheirLogs` in `internal/steward/comet`, and `TestDisksThatAllFailForAWhileLoseNothing` in `e2e/outside`.

@@ -10,8 +10,8 @@ Status: fixed.
 
 **Fix.** When a connection ends during a fetch, the steward takes in no more blocks, and tells CometBFT only once no block has been applied for 50 ms. A liar had two other ways to make it drop blocks at once. A steward that takes back the range of blocks that it claimed is now ignored, and one that says it lacks a block is hung up on.
 
-The fault itself is inside CometBFT, in a goroutine where no panic can be caught. So this keeps it from arising, and goes by the clock: a check that is kept off the processor for the whole pause could still meet it. So could CometBFT's own dropping of a steward that sends too slowly. Neither has been seen.
+That pause goes by the clock: a check that is kept off the processor for all of it still meets the fault, and so can CometBFT's own dropping of a steward that sends too slowly. So the steward also runs CometBFT's loop on a goroutine of its own. A panic there ends only that run of consensus, and the next goes on from the last block.
 
-**Cost.** Each connection that ends during a fetch delays it by 50 ms or a little more.
+**Cost.** Each connection that ends during a fetch delays it by 50 ms or a little more. The steward links to two private methods of CometBFT, and reads one more private field.
 
-**Test.** `TestAStewardThatFetchesBlocksOutlivesItsConnections` in `internal/steward/comet`. Without the fix it crashed in four runs of six, and with it in none of 24.
+**Test.** `TestAStewardThatFetchesBlocksOutlivesItsConnections` in `internal/steward/comet`. Without the fix it crashed in four runs of six, and with it in none of 24. `TestAStewardOutlivesTheDropOfABlockThatItIsChecking` drops the block in the middle of the check, and panics without the second fix.

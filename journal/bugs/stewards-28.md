@@ -9,7 +9,8 @@ Status: fixed.
 **Cause.** CometBFT checks the size of its log on a goroutine of its own, which panics at any error, and which nobody can recover.
 
 **Fix.** The steward turns those checks off, and makes them itself. An error now halts consensus, and is logged and dealt with like any other failure of the disk.
+At first it turned them off only after the replay of the log, which on a slow disk outlasts the five seconds until the first check. It now opens the log itself, with the checks off. Only a log that CometBFT finds damaged and opens anew has them on during its second replay.
 
-**Cost.** CometBFT offers no way to its log, so the steward reads one private field by reflection. Every test of consensus fails if a later version renames it.
+**Cost.** CometBFT offers no way to its log, so the steward reads and sets one private field by reflection. Every test of consensus fails if a later version renames it.
 
-**Test.** `TestAStewardThatCannotListItsLogSaysSoAndDoesNotCrash` and `TestAStewardKeepsItsLockWhenItsLogIsRotated` in `internal/steward/comet`.
+**Test.** `TestAStewardThatCannotListItsLogSaysSoAndDoesNotCrash`, `TestCometBFTMakesNoCheckOfItsLogDuringAReplay` and `TestAStewardKeepsItsLockWhenItsLogIsRotated` in `internal/steward/comet`.

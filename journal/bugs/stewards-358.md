@@ -1,6 +1,6 @@
 # stewards-358: Founders that are wiped one at a time take a second history from one another
 
-Status: open. It is what [stewards-355](stewards-355.md) has left, and `df229703` has it too.
+Status: fixed. It was what [stewards-355](stewards-355.md) had left, and `df229703` has it too.
 
 **Found by.** An independent test of that fix, on the real programs.
 
@@ -9,10 +9,13 @@ With all four stopped first, 3 runs of 4 went on. In the other no block came in 
 
 **Cause.** A founder that is not yet wiped counts only as overtaken, so it still shows its commit, checkpoint and blocks. One with an empty disk has nothing to hold those against.
 
-**Fix.** None yet. A founder that an intact steward's commit contradicts could count itself as forked, and give out nothing. That was not tried.
+**Fix.** A steward whose blocks end before the change of council asks whether the present council has decided a block. It knows that if more stewards than can be lying show a commit that only that council can have signed, or if it knows that council's third epoch.
+It then takes commits, votes and checkpoints only from stewards that show a commit of that council, and connects only to those, until it has caught up. In the true history every block of a former council comes before theirs, so the others have nothing that it needs.
 
-**Cost.** None.
+We did not have the founders find out that they are forked. One that has pruned the block in question, or has not got that far, has nothing to compare, and one that has just restarted answers before it knows.
 
-**Test.** None yet.
+What is left: a commit does not show which of two councils signed it if both have the same size, and its signers have the same places in both, as after a change of address. And too few intact stewards, of a council with under three epochs, prove nothing.
 
-**Meanwhile.** Stop every steward that has the second history before starting any.
+**Cost.** While it catches up across a change of council, a steward fetches from fewer others.
+
+**Test.** `TestFoundersThatAreWipedOneAtATimeTakeTheTrueHistory` in `internal/steward`.

@@ -89,7 +89,7 @@ func (a *application) Query(_ context.Context, q *abci.RequestQuery) (*abci.Resp
 		return &abci.ResponseQuery{Code: 1, Log: "not at a steward's address"}, nil
 	}
 	id, byID := strings.CutPrefix(q.Path, "/p2p/filter/id/")
-	if byID && !slices.ContainsFunc(a.colleagues(), func(s proof.Steward) bool { return string(a.nodeID(s.ID)) == id }) {
+	if byID && !slices.ContainsFunc(a.colleagues(), func(s proof.Steward) bool { return string(a.nodeID(s.ID)) == id && a.isSource(s.ID) }) {
 		return &abci.ResponseQuery{Code: 1, Log: "not a steward"}, nil
 	}
 	return &abci.ResponseQuery{}, nil
@@ -172,6 +172,7 @@ func (a *application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBl
 	}
 	a.at.book, a.at.Held = book, bundles
 	a.publish(book, bundles)
+	a.widenSources(&book)
 	a.logBytes += blockOverheadBytes
 	for _, b := range r.Txs {
 		a.logBytes += len(b)

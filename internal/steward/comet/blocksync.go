@@ -20,6 +20,8 @@ type waryFetcher struct {
 	engine   *Engine
 	fetching func() bool  // consensus has yet to begin
 	intake   sync.RWMutex // held to keep new blocks out
+	fail     func(error)  // ends the run of consensus
+	loops    sync.WaitGroup
 
 	mu     sync.Mutex
 	exists int64 // a block that is known to have been decided
@@ -27,13 +29,16 @@ type waryFetcher struct {
 	ranges map[p2p.ID]cmtsync.StatusResponse // what CometBFT has been told of each present connection
 }
 
-// fetchWarily is a node.Option.
-func (e *Engine) fetchWarily(n *node.Node) {
+// fetchWarily puts a waryFetcher in the place of a node's own.
+func (e *Engine) fetchWarily(n *node.Node, fail func(error)) {
 	fetcher, _ := n.Switch().Reactor("BLOCKSYNC")
 	wary := &waryFetcher{
-		Reactor: fetcher.(*blocksync.Reactor), engine: e, fetching: n.ConsensusReactor().WaitSync,
+		Reactor: fetcher.(*blocksync.Reactor), engine: e, fetching: n.ConsensusReactor().WaitSync, fail: fail,
 		exists: max(e.shown.Load(), e.Height()), claims: make(map[p2p.ID]int64), ranges: make(map[p2p.ID]cmtsync.StatusResponse),
 	}
+	log := wary.Logger
+	wary.BaseReactor = *p2p.NewBaseReactor("Blocksync", wary) // so that it is our OnStart and OnStop that are called
+	wary.SetLogger(log)
 	node.CustomReactors(map[string]p2p.Reactor{"BLOCKSYNC": wary})(n)
 }
 
@@ -61,7 +66,7 @@ var errNoBlock = errors.New("it lacks a block that it said it had")
 const drainPause = 50 * time.Millisecond
 
 // RemovePeer first lets CometBFT apply the blocks that it has. It drops those that came from
-// a steward who has gone, and panics if it is checking one of them just then.
+// a steward who has gone, and consensus has to start again if it is checking one of them just then.
 func (f *waryFetcher) RemovePeer(peer p2p.Peer, reason any) {
 	f.intake.Lock()
 	defer f.intake.Unlock()

@@ -132,6 +132,7 @@ type Engine struct {
 	shortAt    atomic.Int64 // its last block then
 	unrecorded atomic.Bool  // it has neither a record of a vote nor the mark of an unused key
 	standing   standing
+	sources    sources
 
 	contradicting []wire.Checkpoint // the last few that were fetched and refused; it belongs to Run
 
@@ -162,6 +163,7 @@ var (
 	errSetBack    = errors.New("the wall clock was set back")
 	errNeeded     = errors.New("a block cannot be agreed without this steward") // the next may go on from its last vote
 	errHalted     = errors.New("consensus halted")                              // the next checks the disk first
+	errDropped    = errors.New("a fetched block was dropped while it was being checked")
 	errDamaged    = errors.New("the consensus data is damaged")
 )
 
@@ -193,6 +195,8 @@ func (e *Engine) Run(ctx context.Context) error {
 			<-ctx.Done()
 			return nil
 		case errors.Is(err, errLeftBehind):
+		case errors.Is(err, errDropped):
+			e.Log.Warn("restarting consensus", "err", err)
 		case errors.Is(err, errShort):
 			e.Log.Warn("this steward's ledger is older than an epoch that others hold; it asks the other stewards again where the ledger ends")
 		case errors.Is(err, errSetBack):

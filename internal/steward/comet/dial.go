@@ -39,7 +39,7 @@ func (n *running) keepConnected(ctx context.Context) {
 				lines[s.ID] = &line{up: time.Now()}
 			}
 			l, id := lines[s.ID], e.nodeID(s.ID)
-			if n.Switch().Peers().Has(id) {
+			if n.Switch().Peers().Has(id) || !e.isSource(s.ID) {
 				l.up = time.Now()
 				continue
 			}

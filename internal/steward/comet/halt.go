@@ -94,11 +94,15 @@ func (r *guardedReactor) attempt(begins bool, after int64, start func() error) {
 		}
 	}()
 	if begins {
-		if err := beginLog(r.logPath, after); err != nil {
+		err := beginLog(r.logPath, after)
+		if err == nil {
+			err = startLog(r.rounds, r.logPath)
+		}
+		if err != nil {
 			halt(err)
 			return
 		}
-		defer r.adoptLog(r.rounds)
+		defer r.adoptLog(r.rounds) // CometBFT opens it anew if it finds it damaged
 	}
 	if err := start(); err != nil {
 		halt(err)

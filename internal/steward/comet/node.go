@@ -56,7 +56,7 @@ func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail
 		proxy.NewConnSyncLocalClientCreator(app),
 		func() (*types.GenesisDoc, error) { return genesisDoc(e.Verifier.Genesis()), nil },
 		d.provide, node.DefaultMetricsProvider(settings.Instrumentation), log,
-		node.CustomReactors(map[string]p2p.Reactor{"EVIDENCE": newEvidenceSink()}), d.guard, e.fetchWarily)
+		node.CustomReactors(map[string]p2p.Reactor{"EVIDENCE": newEvidenceSink()}), d.guard, func(n *node.Node) { e.fetchWarily(n, fail) })
 	if err != nil {
 		return nil, fmt.Errorf("open consensus: %w", err)
 	}

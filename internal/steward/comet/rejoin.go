@@ -116,18 +116,20 @@ func (e *Engine) poll(l rpc.Link, starting bool) (reports []report, enough bool)
 // pollWithin is poll, but if it is patient it gives the rest as long as the first.
 func (e *Engine) pollWithin(l rpc.Link, starting, patient bool) (reports []report, enough bool) {
 	e.pollErr = nil
-	request, need := &wire.AskProgress{Link: e.linkKey(), Starting: starting}, e.Verifier.Council().Quorum()-1
+	requests, need := make(map[proof.Key]wire.Message), e.Verifier.Council().Quorum()-1
 	timeout := 4 * e.proposeTimeout()
 	others := e.colleagues()
 	for _, s := range others {
-		l.Ask(s.Contact, request, timeout)
+		// Only one that is starting is shown a commit, by which a steward becomes a source.
+		requests[s.ID] = &wire.AskProgress{Link: e.linkKey(), Starting: starting || !e.isSource(s.ID)}
+		l.Ask(s.Contact, requests[s.ID], timeout)
 	}
 	for until, left := l.Now().Add(timeout), len(others); left > 0; {
 		a, ok := l.Next(until)
 		if !ok {
 			break
 		}
-		if a.Request != request {
+		if a.Request != requests[a.From.ID] {
 			continue
 		}
 		left--
@@ -172,9 +174,7 @@ func (e *Engine) screenCommits(d *disk, reports []report) {
 	if err != nil || own.IsEmpty() {
 		return
 	}
-	serving, chain := e.Verifier.Council(), chainID(e.Verifier.Genesis())
-	inOffice := len(e.Verifier.Successions()) > 0 && own.Validators.Size() == len(serving) &&
-		!slices.ContainsFunc(serving, func(s proof.Steward) bool { return !own.Validators.HasAddress(publicKey(s.ID).Address()) })
+	chain, inOffice := chainID(e.Verifier.Genesis()), len(e.Verifier.Successions()) > 0 && e.inOffice(own.Validators)
 	var parted []proof.Key
 	for _, r := range reports {
 		commit, err := parseCommit(r.Commit)
@@ -383,6 +383,7 @@ func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 			}
 			reports, _ = e.pollWithin(l, false, true)
 		}
+		e.heedSources(reports)
 		silent = node.dropSilent(reports, silent)
 		e.standing.wait(wire.NoWait, nil)
 		if e.Height() != before {

@@ -47,11 +47,16 @@ type mortal struct {
 	doomed, dead atomic.Bool
 	listens      time.Duration // for witnesses
 	witnessed    int64         // the block whose epoch they hold
+	beforeStart  func(*Engine) // if set, is called once, when the first node has been made
+	once         sync.Once
 }
 
 func (m *mortal) AwaitWitnesses(ctx context.Context) { sleep(ctx, m.listens) }
 
 func (m *mortal) Behind() bool {
+	if m.beforeStart != nil {
+		m.once.Do(func() { m.beforeStart(m.engine) })
+	}
 	if m.doomed.Load() && m.engine.disk.signer.LastSignState.Step == stepOf(cmtproto.PrevoteType) {
 		m.dead.Store(true)
 	}
@@ -71,6 +76,8 @@ type quartet struct {
 	mayHalt   atomic.Bool
 	halted    []atomic.Bool
 	shown     atomic.Pointer[types.Vote] // if set, steward 0 holds this vote of whoever asks
+
+	beforeStart func(*Engine) // see mortal
 }
 
 func newQuartet(t *testing.T, checkpointBytes int) *quartet {
@@ -121,7 +128,7 @@ func (q *quartet) start(seat int, c Config) {
 	}
 	c.Caller, c.Now = quartetLine{q, c.Identity.Key()}, time.Now
 	c.Log = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{Level: slog.LevelError, ReplaceAttr: halt}))
-	m := &mortal{listens: q.listens, witnessed: q.witnessed}
+	m := &mortal{listens: q.listens, witnessed: q.witnessed, beforeStart: q.beforeStart}
 	e := New(c, m)
 	m.engine = e
 	q.engines[seat].Store(e)

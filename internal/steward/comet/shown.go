@@ -37,6 +37,16 @@ func (e *Engine) saveCommit(height int64, commit []byte) error {
 	return durable.WriteFile(filepath.Join(e.Dir, shownFile), commit, 0o600)
 }
 
+// forgetFormerCommit drops what was shown while no source answered, since the true history may never get that far.
+func (e *Engine) forgetFormerCommit() {
+	if saved, _ := e.savedCommit(); saved != nil && !e.decides(e.Verifier.Council(), saved) { // shownEarlier reports the error
+		e.shown.Store(0)
+		if err := os.Remove(filepath.Join(e.Dir, shownFile)); err != nil {
+			e.Log.Warn("forget where a former council showed the ledger to end", "err", err)
+		}
+	}
+}
+
 // shownEarlier returns the last block that the saved commit makes a signer sit out, or zero.
 //
 // That is the commit's own block only if the steward has forgotten its vote in it. The one who showed that block

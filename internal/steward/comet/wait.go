@@ -105,6 +105,8 @@ func (e *Engine) awaitColleagues(l rpc.Link, d *disk, height int64) (hearing, er
 	for tries, warnAt := 1, l.Now().Add(8*e.proposeTimeout()); ; tries++ {
 		h.reports, h.quorum = e.pollWithin(l, true, tries > 1)
 		e.screenCommits(d, h.reports)
+		e.narrowSources(d, h.reports)
+		e.heedSources(h.reports)
 		shown := e.noteCommits(h.reports)
 		h.lacking = height == 0 && e.Found == nil && shown == 0 || e.foundShort.Load() && shown <= e.shortAt.Load()
 		h.forgetful = h.forgetful || e.hasForgotten(last, h.reports)

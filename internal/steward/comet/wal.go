@@ -88,11 +88,16 @@ func ignoreHangUps() { signal.Ignore(syscall.SIGHUP) }
 
 // logOf returns CometBFT's log, or nil until that has been opened. No method of its own does.
 func logOf(rounds *consensus.State) *autofile.Group {
-	field := reflect.ValueOf(rounds).Elem().FieldByName("wal")
-	if log, ok := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(*consensus.BaseWAL); ok {
+	if log, ok := (*privateField[consensus.WAL](rounds, "wal")).(*consensus.BaseWAL); ok {
 		return log.Group()
 	}
 	return nil
+}
+
+// privateField returns a field of one of CometBFT's structs. It panics if a later version has none of that name and type.
+func privateField[T any](of any, name string) *T {
+	field := reflect.ValueOf(of).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }
 
 // beginLog starts the log afresh after a block, unless it has the end of that block. CometBFT replays only
@@ -169,6 +174,21 @@ const (
 	maxLogBytes     = 1 << 30
 	logCheckPause   = time.Second
 )
+
+// startLog opens the log for CometBFT, with its checks off from the first. They would otherwise run during a long replay.
+func startLog(rounds *consensus.State, path string) error {
+	defer ignoreHangUps()
+	log, err := consensus.NewWAL(path, autofile.GroupHeadSizeLimit(0), autofile.GroupTotalSizeLimit(0))
+	if err != nil {
+		return err
+	}
+	log.SetLogger(rounds.Logger)
+	if err := log.Start(); err != nil {
+		return err
+	}
+	*privateField[consensus.WAL](rounds, "wal") = log
+	return nil
+}
 
 // adoptLog takes over the checks on the size of the log, if that has been opened. CometBFT makes them on a
 // goroutine that panics at any error of the disk, and has no setting for that.
