@@ -52,11 +52,11 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [store-477](bugs/store-477.md): A store whose index was lost before its first upgrade can report a pruned revision as lost
 - [protocol-479](bugs/protocol-479.md): An exported proof becomes unanchored once its stewards have been replaced
 - [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
+- [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
-- [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count, and have its own findings listed before true ones
 - [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
-- [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger, which `findings` does not show
+- [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns

@@ -73,6 +73,12 @@ if it has over 10,000 more folders and links than its files and distinct listing
   It stayed so after `add --resend`, which saves the same bytes as a new revision and leaves the old one lost.
 - A ledger that is stuck while nothing is due shows only after up to two leases. For that, even an idle ledger now makes a block once in a lease.
 
+## Losses that only a vote ends
+
+A loss may end only on the word of members who know which revision it was. The ledger is bounded, so beyond 1,024 it keeps no reference, and only the members' proofs still name the revision.
+If those proofs are damaged too, take two runs that differ only in which revision was lost, and in both of which the same one is written back. The ledger and the members are then the same in both, and the loss has ended in just one. So no rule can end it.
+The other cases in the README's limit are not of that sort. They could end without a vote, but only by new rules of the ledger, and so at a new level.
+
 ## Wrong guesses
 
 We meant to call the ledger stuck when its time fell behind the caller's clock. An idle ledger made no blocks, so its time was always behind, and the caller's clock may be the wrong one.

@@ -8,7 +8,7 @@ Status: open. Listed as `disks/6`.
 
 **Cause.** A small capacity is rounded up, and nothing remembers that the seat did not fit.
 
-**Fix.** None has been tried. The ledger could wait longer each time.
+**Fix.** None has been tried. A longer wait in the ledger changes who is seated, and so needs a new level. Without one, a peer that has lost its last seat for being full could go on saying that it is full, for twice as long each time.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # verdict-489: `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 
-Status: open.
+Status: fixed.
 
 **Found by.** It is what [verdict-370](verdict-370.md) had left.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** Only the peer that made an unconfirmed allegation is reminded of it.
 
-**Fix.** None has been tried. The ledger could drop it when that peer loses its seat, which needs a new level.
+**Fix.** A survey asks the members about each loss that the ledger has only as alleged, and that none of them reports. It lists the loss as resolved if more than f of them hold that revision. No rule of the ledger changes, so the allegation stays there until it makes way. One whose revision was pruned is still listed as open.
 
-**Cost.** None.
+**Cost.** One small question to each member for each such allegation, of which a peer can file 32.
 
-**Test.** `TestAnAllegationCanEndAfterItsPeerHasLeft` in `internal/protocol/ledger`.
+**Test.** `TestAnAllegationEndsWhenEnoughMembersHoldTheRevision` in `internal/protocol/survey`. It replaces a marked test of the ledger, which asked for one particular fix: that members be reminded of the allegation.

@@ -28,6 +28,8 @@ func (*findingsCommand) Run(ctx context.Context, g *globals) error {
 			who := fmt.Sprintf("%d of %d peers", f.Reporters, found.Asked)
 			if f.Ledger {
 				who = "the ledger"
+			} else if f.Reporters == 0 {
+				who = "stewards"
 			}
 			if f.Resolved {
 				f.Detail = "(resolved) " + f.Detail

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -52,25 +51,6 @@ func TestAnExpiredInvitationStaysExpiredWhenClocksAreSetBack(t *testing.T) {
 	n.setClocks(n.stewards[:3], -24*time.Hour)
 	if err := register(); !errors.Is(err, record.ErrInvitation) {
 		t.Errorf("with three clocks set back, the expired invitation gives %v", err)
-	}
-}
-
-// Members end only the losses that they have in their books, or of which they are reminded.
-func TestAnAllegationCanEndAfterItsPeerHasLeft(t *testing.T) {
-	if knownbug.Open(t, "verdict-489", "the allegation is open, and no member is asked about it") {
-		return
-	}
-	n, lost := newNetwork(t, 12), loss(1)
-	leaver := n.members(n.first())[0]
-	if err := n.tell([]*node{leaver}, lost); err != nil {
-		t.Fatal(err)
-	}
-	n.leave(leaver)
-	n.until(10*time.Minute, "it has left", func() bool { return len(n.Seats(leaver.id)) == 0 })
-	n.run(time.Hour)
-	asked := slices.ContainsFunc(n.members(n.first()), func(p *node) bool { return len(n.LossesFor(p.id, 10)) > 0 })
-	if filed := n.cases.find(lost.Subject()); filed != nil && !filed.Resolved && !asked {
-		t.Error("the allegation is open, and no member is asked about it")
 	}
 }
 

@@ -25,6 +25,8 @@ type roll struct {
 	unlisted int
 	// remembered has the routes that are from an earlier call, and may be days out of date.
 	remembered []*quorum.Route
+	// part has the cohorts that stand for all, if only some are asked.
+	part sample
 }
 
 // A respondent is one peer in a census. It is neither silent nor heard until its question has ended.

@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -102,30 +103,35 @@ type Findings struct {
 
 // Findings gathers every peer's findings, and the ledger's. It fails only if nobody answers.
 func (s Surveyor) Findings(link rpc.Link) (*Findings, error) {
-	l, r := s.rollCall(link)
+	return hedged(s, link, s.rollCall, s.findings)
+}
+
+func (s Surveyor) findings(link rpc.Link, l *ledger, r roll) (*Findings, error) {
 	c := s.newCensus(link, r)
 	for _, peer := range c.inOrder() {
 		c.askFindings(peer)
 	}
 	c.run(c.idle)
-	found := s.conclude(c, l)
-	if err := found.check(); err != nil {
+	found := s.conclude(c, l, l.waits(link, s.Verifier.Genesis(), s.Verifier.Council()))
+	if err := found.check(); err != nil && c.findings.parted == 0 {
 		return nil, err
 	}
 	return found, nil
 }
 
-// conclude adds the ledger's findings to those that a census has gathered.
-func (s Surveyor) conclude(c *census, l *ledger) *Findings {
+// conclude adds the ledger's and the stewards' findings to those that a census has gathered.
+func (s Surveyor) conclude(c *census, l *ledger, waits map[proof.Key]*wire.Waiting) *Findings {
 	m := &c.findings
 	m.chooseWords()
 	if l != nil {
 		m.addFiled(l.filed)
+		c.checkAllegations(l.filed)
 		m.acceptUnnamed(l.filed)
 		m.dropLesserClashes()
 		m.addLedger(l.reports, l.acknowledged())
 	}
 	m.dropLesserUnbacked()
+	m.addSecondHistory(s.Verifier.Council(), waits)
 	if pair := s.Verifier.Equivocation(); pair != nil {
 		into := m.entry(subject{Kind: findings.Equivocation})
 		into.Count, into.Ledger, into.Resolved = into.Count+1, true, false // the stewards' own signatures say so
@@ -154,6 +160,7 @@ type merger struct {
 
 	accusers map[proof.Key][]proof.Key // by peer, those whose reports of its omission are open
 	evicted  map[proof.Key]bool
+	parted   int // the stewards who say that there are two histories
 }
 
 // addPeer takes a peer's book, and returns the subjects in it.
@@ -391,6 +398,19 @@ func (m *merger) addLedger(reports []record.Report, acknowledged proof.Term) {
 	}
 }
 
+// addSecondHistory lists what stewards say of two histories. Those need not have two epochs of one number, or anyone who has seen both.
+func (m *merger) addSecondHistory(stewards proof.Council, waits map[proof.Key]*wire.Waiting) {
+	for _, w := range waits {
+		m.parted += count(w.Wait == wire.WaitForked || w.Wait == wire.WaitContradicted)
+	}
+	if m.parted == 0 {
+		return
+	}
+	into := m.entry(subject{Kind: findings.Equivocation})
+	into.Count, into.Resolved, into.Ledger = into.Count+1, false, into.Ledger || m.parted > stewards.Faults()
+	into.describe(proof.Ref{}, fmt.Sprintf("by the word of %d of the %d stewards, the ledger has two histories; \"lanternpost stewards\" says what to do", m.parted, len(stewards)), m.now)
+}
+
 // accepts reports whether the stewards have acknowledged the loss of a revision.
 func (m *merger) accepts(ref proof.Ref) bool {
 	f := m.merged[subject{Kind: findings.Loss, Ref: ref}]
@@ -457,8 +477,8 @@ func (f *Finding) describe(ref proof.Ref, detail string, at time.Time) {
 	}, detail)
 }
 
-// list puts what is unresolved first, then the gravest, then the best attested: by the ledger,
-// by more members than can be lying, and by any peers.
+// list puts what is unresolved first, then what liars alone cannot have made, then the gravest,
+// then the best attested: by the ledger, by more members than can be lying, and by any peers.
 func (m *merger) list() []Finding {
 	subjects := slices.Collect(maps.Keys(m.merged))
 	rank := func(s subject) int {
@@ -466,7 +486,9 @@ func (m *merger) list() []Finding {
 		if s.Kind == findings.Unbacked {
 			gravity = 2*int(findings.IncompleteHandover) + 1
 		}
-		return gravity + count(m.merged[s].Resolved)*(2*int(evictionKind)+1)
+		f := m.merged[s]
+		doubtful := !f.Ledger && f.open+f.closed <= m.faults
+		return gravity + (2*count(f.Resolved)+count(doubtful))*(2*int(evictionKind)+1)
 	}
 	slices.SortFunc(subjects, func(a, b subject) int {
 		f, g := m.merged[a], m.merged[b]

@@ -16,12 +16,17 @@ const GlancePeers = 256
 // Glance is Status at a cost that does not grow with the network. If there are over
 // GlancePeers, it asks only the members of some cohorts that are spread evenly over the ids.
 func (s Surveyor) Glance(link rpc.Link) (*Status, error) {
+	return hedged(s, link, s.shortRollCall, s.status)
+}
+
+// shortRollCall is rollCall for a glance.
+func (s Surveyor) shortRollCall(link rpc.Link) (*ledger, roll) {
 	l, changes := s.ledger(link, true), len(s.Verifier.Successions())
 	if l == nil || figure(l, admitted) <= GlancePeers {
 		if r := s.everyone(link, l, shortWalk); l == nil && len(s.Verifier.Successions()) > changes {
-			return s.Glance(link) // the peers have shown that other stewards serve now
+			return s.shortRollCall(link) // the peers have shown that other stewards serve now
 		} else if len(r.peers) <= GlancePeers {
-			return s.status(link, l, r, nil)
+			return l, r
 		}
 	}
 	var part sample
@@ -33,7 +38,7 @@ func (s Surveyor) Glance(link rpc.Link) (*Status, error) {
 		part, remembered, _ = s.charters(link, 0)
 		part = part[:min(len(part), s.sampleSize())]
 	}
-	return s.status(link, l, roll{peers: members(part, nil), seats: part.seating(), unlisted: unlisted, remembered: remembered}, part)
+	return l, roll{peers: members(part, nil), seats: part.seating(), unlisted: unlisted, remembered: remembered, part: part}
 }
 
 func admitted(r *wire.Ledger) (n int) {

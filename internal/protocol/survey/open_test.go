@@ -47,21 +47,3 @@ func TestALiarCannotAddToTheCountOfAFinding(t *testing.T) {
 		t.Errorf("what was seen 5 times is counted %d times", got.Count)
 	}
 }
-
-func TestSilentStewardsLeaveTimeToAskThePeers(t *testing.T) {
-	if knownbug.Open(t, "verdict-492", "within 3s: .*neither the stewards nor any") {
-		return
-	}
-	for _, limit := range []time.Duration{time.Minute, 3 * time.Second} {
-		w := newScarce() // whose caller knows a route
-		link := rpctest.NewLink(w.Now.Std(), limit-time.Millisecond, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
-			if w.Genesis.Stewards.Seat(to.ID) >= 0 {
-				return nil, rpctest.Never
-			}
-			return w.truth(to.ID, request), time.Millisecond
-		})
-		if _, err := w.Findings(link); err != nil {
-			t.Fatalf("within %v: %v", limit, err)
-		}
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -142,8 +143,7 @@ func (s seating) coversAll() bool {
 
 // Status asks the stewards and every peer. It fails only if nobody answers.
 func (s Surveyor) Status(link rpc.Link) (*Status, error) {
-	l, r := s.rollCall(link)
-	return s.status(link, l, r, nil)
+	return hedged(s, link, s.rollCall, s.status)
 }
 
 // rollCall asks the stewards, and finds every peer. If it is the peers who show that other stewards serve now, it asks those.
@@ -157,8 +157,8 @@ func (s Surveyor) rollCall(link rpc.Link) (*ledger, roll) {
 }
 
 // status goes by the cohorts of a sample, if there is one, and scales what they say to the whole network.
-func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status, error) {
-	g, status, c := s.Verifier.Genesis(), new(Status), s.newCensus(link, r)
+func (s Surveyor) status(link rpc.Link, l *ledger, r roll) (*Status, error) {
+	g, status, c, part := s.Verifier.Genesis(), new(Status), s.newCensus(link, r), r.part
 	for _, peer := range c.inOrder() {
 		c.askStatus(peer, func(reply *wire.Status) *wire.Status {
 			status.ByPeer = append(status.ByPeer, PeerStatus{peer.ID, len(reply.Seats), reply.Revisions, reply.Bytes, reply.Backlog.Copies, reply.Runs})
@@ -179,13 +179,14 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll, part sample) (*Status
 
 	slices.SortFunc(status.ByPeer, func(a, b PeerStatus) int { return a.ID.Compare(b.ID) })
 	status.Coverage = c.coverage(l, func(r *respondent) bool { return r.said != nil })
-	troubles := l.troubles(link, g, s.Verifier.Council())
+	waits := l.waits(link, g, s.Verifier.Council())
+	troubles := council.ExplainAll(s.Verifier.Council(), waits)
 	if err := status.check(); err != nil && len(troubles) > 0 { // as at a founding, before any peer has joined
 		return nil, fmt.Errorf("%w. %s", err, strings.Join(troubles, " "))
 	} else if err != nil {
 		return nil, err
 	}
-	status.Findings = s.conclude(c, l).List
+	status.Findings = s.conclude(c, l, waits).List
 	status.tallyMissing(g)
 	for _, prefix := range slices.SortedFunc(maps.Keys(r.seats), proof.Prefix.Compare) {
 		status.tallyCohort(g, c, prefix, sizes[prefix], astray, l.acknowledged())

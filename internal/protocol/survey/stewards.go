@@ -167,9 +167,9 @@ func (l *ledger) stewardship(g *proof.Genesis, council proof.Council) Stewardshi
 	return s
 }
 
-// troubles names the stewards who do not answer, and asks the rest what keeps them from voting, unless they are well.
+// waits returns what keeps each steward that answers from voting. It asks them only if they are not well.
 // It may be called on a nil ledger.
-func (l *ledger) troubles(link rpc.Link, g *proof.Genesis, stewards proof.Council) []string {
+func (l *ledger) waits(link rpc.Link, g *proof.Genesis, stewards proof.Council) map[proof.Key]*wire.Waiting {
 	answers := make(map[proof.Key]*wire.Waiting)
 	if l != nil {
 		for _, s := range l.heard {
@@ -179,7 +179,7 @@ func (l *ledger) troubles(link rpc.Link, g *proof.Genesis, stewards proof.Counci
 	if l == nil || l.busy || l.stewardship(g, stewards).CutOff > 0 {
 		maps.Copy(answers, council.AskWaiting(link, stewards, stragglerGrace))
 	}
-	return council.ExplainAll(stewards, answers)
+	return answers
 }
 
 // stalled allows the ledger as long as a lease, which is the longest pause that writers do not notice.
