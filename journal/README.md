@@ -53,12 +53,9 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [protocol-479](bugs/protocol-479.md): An exported proof becomes unanchored once its stewards have been replaced
 - [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
 - [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count
-- [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
-- [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
-- [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
 - [archive-625](bugs/archive-625.md): `add` saves an unmounted disk as a deletion unless its mount point is bare and untouched
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
@@ -98,6 +95,8 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [faults-3](bugs/faults-3.md): Reads on real lines take longer than 200 ms at p99
 - [archive-600](bugs/archive-600.md): `wget -c` joins two versions of a file behind a caching proxy
 - [archive-601](bugs/archive-601.md): With `--reject`, `wget` skips files of a broken listing behind a caching proxy
+- [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
+- [stewards-561](bugs/stewards-561.md): A lying steward can keep three seconds of its line on each other steward's disk
 
 ### No bug
 
@@ -249,8 +248,6 @@ These were fixed after `df229703`:
 - [store-100](bugs/store-100.md): With no free inodes, compaction cannot free the files written since the index was last saved
 - [store-113](bugs/store-113.md): A peer whose disk has no free byte cannot release its copies, so `leave` does not end
 - [store-488](bugs/store-488.md): A store learns that it has no free inodes only when it needs one, so one write can exit with 6
-- [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
-- [stewards-561](bugs/stewards-561.md): A lying steward can keep three seconds of its line on each other steward's disk
 - [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
 - [store-484](bugs/store-484.md): Anyone's listings can push a large collection's names out of a member's 128 MiB, and one that was too large is refused until a restart
 - [archive-520](bugs/archive-520.md): In an outage, `put` called sound input bad
@@ -263,3 +260,6 @@ These were fixed after `df229703`:
 - [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory
 - [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
 - [outside-605](bugs/outside-605.md): A copy of `up`'s folder started beside an older or suspended original
+- [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another
+- [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
+- [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat

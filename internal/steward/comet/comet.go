@@ -124,6 +124,8 @@ type Engine struct {
 	forgot       atomic.Int64 // as abstainsUpTo, but it stays if the steward goes on in that block
 	shown        atomic.Int64 // the highest block whose commit it was shown before it voted
 
+	skipped atomic.Pointer[round] // of the last forgotten vote that it has gone on from
+
 	// These are for the wait at a start; see wait.go.
 	admitted   bool         // it has been through that wait, and has run since; it belongs to Run
 	pollErr    error        // why the last poll lacked answers; it belongs to Run

@@ -228,6 +228,7 @@ func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock, forgetful
 	for _, r := range reports {
 		if vote := e.forgottenVote(last, r.Progress); vote != nil && vote.Height == resumed {
 			skipPast(last, vote)
+			e.skipped.Store(&round{vote.Height, vote.Round})
 			if upTo < resumed { // those blocks are refused now, and to abstain from them would undo the skip
 				upTo = 0
 			}
@@ -252,7 +253,7 @@ func (e *Engine) endRound(last *privval.FilePVLastSignState, reports []report) {
 	begun := &privval.FilePVLastSignState{Height: last.Height, Round: last.Round}
 	for _, r := range reports {
 		if vote := e.forgottenVote(begun, r.Progress); vote != nil {
-			e.owed = e.blankPrecommit(vote)
+			e.owed = e.blankVote(cmtproto.PrecommitType, vote)
 			skipPast(last, e.owed)
 			return
 		}

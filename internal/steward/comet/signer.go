@@ -165,10 +165,10 @@ func skipPast(last *privval.FilePVLastSignState, vote *types.Vote) {
 	last.Height, last.Round, last.Step, last.Signature, last.SignBytes = vote.Height, vote.Round, stepOf(vote.Type), nil, nil
 }
 
-// blankPrecommit returns a precommit for no block, which the others may need to end the round of a forgotten prevote.
+// blankVote returns a vote for no block, which the others may need to end the round of a forgotten vote.
 // CometBFT would not get that far by itself: it waits for one more prevote to arrive, and its own is refused.
-func (e *Engine) blankPrecommit(vote *types.Vote) *types.Vote {
-	blank := &types.Vote{Type: cmtproto.PrecommitType, Height: vote.Height, Round: vote.Round, Timestamp: vote.Timestamp, ValidatorAddress: vote.ValidatorAddress}
+func (e *Engine) blankVote(kind cmtproto.SignedMsgType, vote *types.Vote) *types.Vote {
+	blank := &types.Vote{Type: kind, Height: vote.Height, Round: vote.Round, Timestamp: vote.Timestamp, ValidatorAddress: vote.ValidatorAddress}
 	blank.Signature, _ = privateKey(e.Identity).Sign(types.VoteSignBytes(chainID(e.Verifier.Genesis()), blank.ToProto())) // that cannot fail
 	return blank
 }
@@ -184,6 +184,7 @@ func (n *running) endStuckRounds(ctx context.Context, fail func(error)) {
 	e := n.engine
 	for blank := new(types.Vote); sleep(ctx, 4*e.proposeTimeout()); {
 		rs := n.rounds.GetRoundState()
+		n.fillSkippedRound(rs)
 		switch {
 		case rs.Step != cstypes.RoundStepPrevote || !rs.Votes.Prevotes(rs.Round).HasTwoThirdsAny():
 		case blank.Height != rs.Height || blank.Round != rs.Round: // its own prevote may be about to arrive
@@ -193,6 +194,23 @@ func (n *running) endStuckRounds(ctx context.Context, fail func(error)) {
 				blank.Timestamp, blank.Signature = signed.Timestamp, signed.Signature
 				n.cast(blank)
 			}
+		}
+	}
+}
+
+// fillSkippedRound votes for no block in a round that this steward has skipped, wherever nobody has sent it a vote of its own.
+// A forgotten precommit may be of a second history, whose earlier votes never come, and then the round could not end.
+// This risks no more than the votes without a lock that mayResume has allowed it in later rounds.
+func (n *running) fillSkippedRound(rs *cstypes.RoundState) {
+	e, own := n.engine, n.signer.GetAddress()
+	skipped := e.skipped.Load()
+	if skipped == nil || skipped.height != rs.Height || skipped.number < rs.Round || rs.Step < cstypes.RoundStepPrevote ||
+		e.sitsOut() || n.signer.refusal() != nil || !rs.Validators.HasAddress(own) {
+		return
+	}
+	for _, votes := range []*types.VoteSet{rs.Votes.Prevotes(rs.Round), rs.Votes.Precommits(rs.Round)} {
+		if votes.GetByAddress(own) == nil {
+			n.cast(e.blankVote(cmtproto.SignedMsgType(votes.Type()), &types.Vote{Height: rs.Height, Round: rs.Round, Timestamp: time.Now().Round(0).UTC(), ValidatorAddress: own}))
 		}
 	}
 }

@@ -50,10 +50,11 @@ func (e *Engine) isSource(id proof.Key) bool {
 }
 
 // narrowSources begins to apply the rule, if this disk's blocks have not put the present council in office and others have.
-func (e *Engine) narrowSources(d *disk, reports []report) {
+// It reports whether some show that, but too few, so that the answers of the rest are worth waiting for.
+func (e *Engine) narrowSources(d *disk, reports []report) (unsure bool) {
 	changes, showing := e.Verifier.Successions(), 0
 	if own, err := d.states().Load(); len(changes) == 0 || err == nil && e.inOffice(own.Validators) {
-		return
+		return false
 	}
 	for _, r := range reports {
 		if present, former := e.signersOf(r.Commit); present && !former {
@@ -63,7 +64,9 @@ func (e *Engine) narrowSources(d *disk, reports []report) {
 	if showing > e.Verifier.Council().Faults() || e.Verifier.HighestEpoch() >= changes[len(changes)-1].From+epochsToTakeOffice {
 		e.sources.require(len(changes))
 		e.forgetFormerCommit()
+		return false
 	}
+	return showing > 0
 }
 
 // widenSources ends the rule once a block leaves the steward with all that it was shown, under the present council.

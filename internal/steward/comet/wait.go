@@ -105,7 +105,7 @@ func (e *Engine) awaitColleagues(l rpc.Link, d *disk, height int64) (hearing, er
 	for tries, warnAt := 1, l.Now().Add(8*e.proposeTimeout()); ; tries++ {
 		h.reports, h.quorum = e.pollWithin(l, true, tries > 1)
 		e.screenCommits(d, h.reports)
-		e.narrowSources(d, h.reports)
+		unsure := e.narrowSources(d, h.reports)
 		e.heedSources(h.reports)
 		shown := e.noteCommits(h.reports)
 		h.lacking = height == 0 && e.Found == nil && shown == 0 || e.foundShort.Load() && shown <= e.shortAt.Load()
@@ -115,7 +115,7 @@ func (e *Engine) awaitColleagues(l rpc.Link, d *disk, height int64) (hearing, er
 		h.excusing = tries >= patientTries
 		wait := e.mustWait(h)
 		// Two stewards that start consensus again for one stuck block would each find the other closed.
-		if wait == wire.NoWait && (h.excusing || e.stuckAt <= height || len(e.missing(h.reports)) == 0) {
+		if wait == wire.NoWait && (h.excusing || e.stuckAt <= height && !unsure || len(e.missing(h.reports)) == 0) {
 			if unexcused != wire.NoWait {
 				e.goWithout(h.reports)
 			}

@@ -244,3 +244,29 @@ func TestFoundersWhoStartOneAfterAnotherWaitForTheLast(t *testing.T) {
 		t.Errorf("no block is agreed:%v", q)
 	}
 }
+
+// Two stewards' precommits have come from a second history, so nobody holds the prevotes before them.
+func TestTheLedgerGoesOnAfterForgottenPrecommitsWithoutPrevotes(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for number := range int32(2) {
+		q := settle(t)
+		for seat := 1; seat < 4; seat++ {
+			q.stop[seat]()
+		}
+		next := q.engines[0].Load().Height() + 1
+		if q.sync(0, time.Second) == nil { // which begins the round
+			t.Fatal("one steward has decided a block")
+		}
+		q.deliver(0, signedVote(q.net, 2, cmtproto.PrecommitType, next, number), signedVote(q.net, 3, cmtproto.PrecommitType, next, number))
+		q.await(0, func(*Engine) bool {
+			return lastVoteBy(q.roundState(0), q.net.Stewards[3].Key()) != nil
+		})
+		for seat := 1; seat < 4; seat++ {
+			q.start(seat, Config{Dir: t.TempDir()})
+		}
+		if q.sync(0, 2*time.Minute) != nil {
+			t.Fatalf("after precommits in round %d, no block is agreed:%v", number, q)
+		}
+	}
+}
