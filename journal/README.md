@@ -263,3 +263,4 @@ These were fixed after `df229703`:
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another
 - [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
+- [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside

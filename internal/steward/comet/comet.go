@@ -174,6 +174,7 @@ const otherParent = "wrong Block.Header.LastBlockID"
 
 // Run takes part in consensus until ctx is done or the disk fails. While that is only full, or takes no writes, it waits.
 func (e *Engine) Run(ctx context.Context) error {
+	var warned time.Time
 	// Each remedy is tried once at a height. If it does not help, an operator is needed.
 	for haltedAt, damagedAt := int64(-1), int64(-1); ; {
 		err := e.runOnce(ctx)
@@ -208,6 +209,14 @@ func (e *Engine) Run(ctx context.Context) error {
 		case errors.Is(err, errHalted) && e.Height() != haltedAt:
 			haltedAt = e.Height()
 			e.Log.Error("restarting consensus", "err", err)
+		case errors.Is(err, errDamaged) && e.mayBeWhole(ctx, err):
+			if time.Since(warned) > warnEvery {
+				warned = time.Now()
+				e.Log.Error("the disk fails; this steward keeps its data, and takes no part until it can open that", "dir", e.Dir, "err", err)
+			}
+			e.noteHalt()
+			e.standing.wait(wire.WaitForRoom, nil)
+			sleep(ctx, roomPause)
 		case errors.Is(err, errDamaged) && e.Height() != damagedAt:
 			damagedAt = e.Height()
 			e.Log.Error("setting damaged data aside; the other stewards will supply the ledger", "dir", e.Dir, "err", err)

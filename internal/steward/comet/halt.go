@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -19,6 +20,8 @@ import (
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/state"
+
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 // CometBFT panics whenever it cannot write. It recovers from that while it decides blocks, but not
@@ -115,6 +118,19 @@ func (r *guardedReactor) Stop() error {
 	}
 	go func() { _ = r.Reactor.Stop() }() // in the end it waits for a goroutine that never began
 	return nil
+}
+
+// mayBeWhole reports whether data that failed to open with err is to be kept, and tried again. An I/O error may pass, and may
+// hit all stewards at once. So it counts as damage only on a disk that works otherwise, and while an honest steward has the ledger.
+func (e *Engine) mayBeWhole(ctx context.Context, err error) bool {
+	if !strings.Contains(err.Error(), syscall.EIO.Error()) {
+		return false
+	}
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && (failed.Op == "write" || failed.Op == "sync") || tryRoom(e.Dir) != nil {
+		return true
+	}
+	reports, _ := e.poll(rpc.NewLink(ctx, e.Caller), false)
+	return e.isCold(reports)
 }
 
 // DiskFull reports whether err comes of a full disk. CometBFT passes most errors on as text.
