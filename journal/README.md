@@ -81,6 +81,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-12](bugs/writes-12.md): A silent member can hold up a prune behind a write that ran into the quota at only one or two members
 - [writes-43](bugs/writes-43.md): Two liars can lure a write that keeps losing races at one or two members
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
+- [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
 - [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
@@ -248,7 +249,6 @@ These were fixed after `df229703`:
 - [store-100](bugs/store-100.md): With no free inodes, compaction cannot free the files written since the index was last saved
 - [store-113](bugs/store-113.md): A peer whose disk has no free byte cannot release its copies, so `leave` does not end
 - [store-488](bugs/store-488.md): A store learns that it has no free inodes only when it needs one, so one write can exit with 6
-- [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
 - [store-484](bugs/store-484.md): Anyone's listings can push a large collection's names out of a member's 128 MiB, and one that was too large is refused until a restart
 - [archive-520](bugs/archive-520.md): In an outage, `put` called sound input bad
 - [outside-521](bugs/outside-521.md): The test of two short absences had two long ones

@@ -88,7 +88,7 @@ We expected that turning off Pebble's own log would save time, and it saved noth
 
 - A rebuild reads the whole log, and the store answers nothing meanwhile.
 - A disk that someone else has filled to the last byte cannot be compacted until some room returns.
-- After a failed sync the store only reads, until it has [written the doubtful records anew](bugs/store-487.md) or is restarted.
+- After a failed sync the store only reads, until it is restarted.
 - A file that holds something [set aside](bugs/repair-1.md) is not compacted. If a record in it is damaged beyond telling what it was, that is for good.
 
 ## Descriptors

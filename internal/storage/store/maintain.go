@@ -28,9 +28,6 @@ const (
 	trifleBytes     = 16 << 10
 	saveTrifleEvery = time.Hour
 
-	// resumeEvery is longer than a lease, so the stewards hear of a disk that fails to sync, and it cannot flap between heartbeats.
-	resumeEvery = time.Minute
-
 	// Bounds on one step.
 	stepKeys  = 32 << 10
 	stepBytes = 16 << 20
@@ -43,7 +40,6 @@ type maintenance struct {
 	expiring                  []byte // where the pass over pending proposals has got to
 	compaction                *compaction
 	indexFailing              time.Time // since when one read of the index has failed, on a disk that answers
-	syncFailed                time.Time // when upkeep first saw that, or last tried to get over it
 
 	spared  time.Time
 	tended  time.Time
@@ -85,7 +81,6 @@ func (s *Store) maintain(now time.Time) error {
 	kept := s.keptPrefixes()
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
-	s.resumeLog(now)
 	if due(&s.maintenance.inspected, now, inspectEvery) {
 		err := s.inspect(now)
 		if s.blind.Store(s.readsNothing()); err != nil {
@@ -124,18 +119,6 @@ func (s *Store) maintain(now time.Time) error {
 		return s.checkpoint()
 	}
 	return err
-}
-
-// resumeLog tries to get over a failed sync.
-func (s *Store) resumeLog(now time.Time) {
-	switch since := &s.maintenance.syncFailed; {
-	case s.down != nil || !errors.Is(s.log.Err(), seglog.ErrSync):
-	case since.IsZero():
-		*since = now
-	case due(since, now, resumeEvery) && s.log.Resume() == nil:
-		*since = time.Time{}
-		s.logger.Info("store: takes changes again")
-	}
 }
 
 func (s *Store) inspect(now time.Time) error {

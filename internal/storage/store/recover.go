@@ -157,7 +157,7 @@ func (s *Store) load(cause error, reached Mark) error {
 		furthest = max(furthest, s.log.End().Segment)
 	}
 	s.log, s.writer, s.maintenance = log, writer{}, maintenance{}
-	log.OnFailedSync = func(err error) { s.logger.Error("store: takes no changes for now", "error", err) }
+	log.OnFailedSync = func(err error) { s.logger.Error("store: takes no more changes", "error", err) }
 	log.Expect(seglog.Position{Segment: uint32(reached >> 32), Offset: uint32(reached)})
 	var found findings
 	if patient := errors.Is(cause, index.ErrUnreadable); patient || cause == nil {

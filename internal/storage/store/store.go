@@ -237,7 +237,7 @@ func (s *Store) Disown() error {
 }
 
 // Sync makes durable every change made before the call. Concurrent calls share
-// one flush of the disk. Once a flush has failed, the store takes no changes until upkeep has written anew what that left in doubt.
+// one flush of the disk. Once a flush has failed, the store takes no more changes.
 func (s *Store) Sync() error { return s.Changes().Sync() }
 
 // Changes are all that had been made to a store at some moment.

@@ -54,8 +54,8 @@ var (
 	// ErrNoNewFile reports a disk that makes no file. It may still take bytes for the files that it has.
 	ErrNoNewFile = errors.New("no new file can be made")
 	// ErrSync reports a failed sync. The system may have dropped the bytes and
-	// would call a second try a success, so the log takes no more until [Log.Resume] succeeds.
-	ErrSync = errors.New("the disk failed to sync; check it, then restart if writes do not resume")
+	// would call a second try a success, so the log takes no more.
+	ErrSync = errors.New("the disk failed to sync; check it, then restart")
 )
 
 // A Folder holds segments. Files stay created and removed through a crash.
@@ -109,10 +109,6 @@ type Log struct {
 	failure error
 	flaws   []Extent // that the last Replay found
 	buf     []byte
-
-	cutOff    []byte        // by a failed sync
-	resumable bool          // all of that is known
-	resumed   atomic.Uint64 // how often
 
 	unborn *segment // that a Roll failed to create, and may have left an empty file of
 
@@ -255,11 +251,11 @@ func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
 	if cap(buf) < int(e.Length) {
 		buf = make([]byte, e.Length)
 	}
-	buf, resumed := buf[:e.Length], l.resumed.Load()
+	buf = buf[:e.Length]
 	if n, err := s.ReadAt(buf, int64(e.Offset)); n < len(buf) {
 		l.suspect.Store(s.number)
 		kind := ErrUnreadable
-		if err == io.EOF && !errors.Is(l.Err(), ErrSync) && l.resumed.Load() == resumed { // after a failed sync the log has cut the file short itself
+		if err == io.EOF && !errors.Is(l.Err(), ErrSync) { // after a failed sync the log has cut the file short itself
 			kind = ErrCorrupt
 		}
 		return nil, fmt.Errorf("%w: %s at %d: %w", kind, s.name, e.Offset, withoutPath(err))
@@ -376,14 +372,10 @@ func (l *Log) SyncTo(target Position) error {
 		return l.fail(err)
 	}
 	l.synced.Store(&end)
-	l.seal()
-	return nil
-}
-
-// seal records how far the log is synced. The records are safe without that, so a full disk need not fail the sync.
-func (l *Log) seal() {
-	seal := binary.BigEndian.AppendUint32(nil, l.Synced().Offset)
+	seal := binary.BigEndian.AppendUint32(nil, end.Offset)
+	// The records are safe without their seal, so a full disk need not fail the sync.
 	_, _ = l.write(header{kind: kindSeal, metaBytes: uint32(len(seal)), metaCRC: checksum(seal)}, seal, nil)
+	return nil
 }
 
 // trim cuts off any zeros after the last record.
@@ -404,11 +396,10 @@ func (s *segment) flush(end Position) error {
 	return nil
 }
 
-// fail stops the log. It also cuts off what a failed sync left in
+// fail stops the log for good. It also cuts off what a failed sync left in
 // doubt, which a restart would otherwise find in the system's cache and trust.
 func (l *Log) fail(err error) error {
 	if s := l.last(); errors.Is(err, ErrSync) && s.number == l.Synced().Segment {
-		l.cutOff, l.resumable = s.readTail(l.Synced().Offset)
 		err = errors.Join(err, s.Truncate(int64(l.Synced().Offset)))
 	}
 	if errors.Is(err, ErrSync) && l.OnFailedSync != nil {
@@ -505,7 +496,7 @@ func (l *Log) Close() error {
 	if l.failure == nil && len(l.all()) > 0 {
 		errs = append(errs, l.last().trim())
 	}
-	l.failure, l.resumable = cmp.Or(l.failure, errors.New("the log is closed")), false
+	l.failure = cmp.Or(l.failure, errors.New("the log is closed"))
 	for _, s := range l.all() {
 		errs = append(errs, s.Close())
 	}
