@@ -98,6 +98,8 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [archive-601](bugs/archive-601.md): With `--reject`, `wget` skips files of a broken listing behind a caching proxy
 - [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
 - [stewards-561](bugs/stewards-561.md): A lying steward can keep three seconds of its line on each other steward's disk
+- [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
+- [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
 
 ### No bug
 
@@ -183,7 +185,6 @@ These were fixed after `df229703`:
 - [archive-421](bugs/archive-421.md): Adding `photos` emptied the mirror of `photos/2020`
 - [archive-422](bugs/archive-422.md): A mirror kept old bytes under the new time
 - [archive-423](bugs/archive-423.md): nginx took a cut listing for whole, and cached it for a year
-- [archive-425](bugs/archive-425.md): `wget -r` left a listing in the place of a stored `index.html`
 - [archive-426](bugs/archive-426.md): Under another user agent, `rclone --http-url` still deleted files in an outage
 - [archive-427](bugs/archive-427.md): A mirror misses a change that keeps the size, within one second
 - [archive-424](bugs/archive-424.md): A mirror lacked empty folders

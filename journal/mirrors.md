@@ -50,7 +50,7 @@ Most later bugs had one cause: a request follows on from an earlier reply, and d
 
 `wget` fetches one thing at a time, so it has one cookie, which each reply replaces. `rclone` has one for each listing, scoped by its path. Caches pass cookies on, and no name depends on them.
 
-We also tried to replace the double slash in the link to a stored `index.html` with a `;parameter`. `wget` knows those only for FTP, and put it in the name.
+A second address for a stored `index.html` [did more harm than good](bugs/archive-425.md). We also tried a `;parameter` for that. `wget` knows those only for FTP, and put it in the name.
 
 ## What is left
 

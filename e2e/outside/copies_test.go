@@ -45,6 +45,25 @@ func (n *network) wantMirrored(t *testing.T, name, dir string, want texts) {
 	}
 }
 
+// wantAmbiguous fails the test unless a mirror that has some files is refused with 409, and keeps them.
+func (n *network) wantAmbiguous(t *testing.T, path string, files texts) {
+	t.Helper()
+	dir := files.write(t)
+	err := runCopier(n.mirrorCommand(n.Gateway+n.files()+path, dir, t.TempDir())...)
+	if got := readTexts(t, dir); err == nil || !strings.Contains(err.Error(), "409 Conflict") || !maps.Equal(got, files) {
+		t.Errorf("the mirror of %s ends with %v, and has %v", path, err, got)
+	}
+}
+
+// listingsApart has wget save its listings under a name that readStored leaves out.
+const listingsApart = "--default-page=.listing.html"
+
+func readStored(t *testing.T, dir string) texts {
+	files := readTexts(t, dir)
+	maps.DeleteFunc(files, func(name, _ string) bool { return filepath.Base(name) == ".listing.html" })
+	return files
+}
+
 func runCopier(argv ...string) error {
 	if output, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", argv[0], err, output)
@@ -157,7 +176,9 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 		inner, outer := texts{"a": "inner", "sub/b": "b"}, texts{"2020/a": "outer", "2021/c": "c"}
 		n.addTree(t, inner.write(t), "photos/2020")
 		n.addTree(t, outer.write(t), "photos")
-		n.wantMirrored(t, "photos/2020", t.TempDir(), inner)
+		n.wantAmbiguous(t, "photos/2020", inner)
+		n.wantAmbiguous(t, "photos/2020", texts{"a": "outer"})
+		n.wantMirrored(t, "photos／2020", t.TempDir(), inner)
 		n.wantMirrored(t, "photos", t.TempDir(), outer)
 		n.wantMirrored(t, "photos/2021", t.TempDir(), texts{"c": "c"})
 	})
@@ -171,44 +192,37 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 		must(t, err)
 	})
 	t.Run("stored index pages", func(t *testing.T) {
-		site := texts{"index.html": `<a href="posts/one/index.html">one</a>`, "posts/one/index.html": `<a href="../../z.txt">z</a><a href="./">here</a>`, "posts/index.html": "posts", "z.txt": "z"}
-		n.addTree(t, site.write(t), "site")
-		merging := n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
-			r.URL.Path = strings.ReplaceAll(r.URL.Path, "//", "/")
+		n.addTree(t, linkedSite.write(t), "site")
+		renaming := strings.Replace(n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
+			r.URL.Path = strings.NewReplacer("//", "/", "/our/archive/", n.files()).Replace(r.URL.Path)
 			gateway.ServeHTTP(w, r)
-		})
-		for _, address := range []string{n.Gateway + n.files(), merging} {
-			for _, mode := range []string{"-r", "-m"} {
+		}), n.files(), "/our/archive/", 1)
+		locked := strings.Replace(n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
+			if _, _, ok := r.BasicAuth(); ok {
+				gateway.ServeHTTP(w, r)
+			} else {
+				w.Header().Set("WWW-Authenticate", `Basic realm="site"`)
+				w.WriteHeader(http.StatusUnauthorized)
+			}
+		}), "//", "//ann:pw@", 1)
+		for _, address := range []string{n.Gateway + n.files(), renaming, locked} {
+			for _, flag := range []string{"-r", "-N", "-nc", "--no-cookies"} {
 				dir := t.TempDir()
 				for run := range 2 {
-					must(t, runCopier(wgetCommand(address+"site", dir, mode)...))
-					if got := readTexts(t, dir); !maps.Equal(got, site) {
-						t.Errorf("run %d of wget %s from %s gives %.60q", run, mode, address, got)
+					must(t, runCopier(append(wgetCommand(address+"site", dir, "-r"), flag, listingsApart)...))
+					if got := readStored(t, dir); !maps.Equal(got, linkedSite) {
+						t.Errorf("run %d of wget %s from %s gives %.60q", run, flag, address, got)
 					}
 				}
 			}
 		}
 	})
-	t.Run("wget reads its own copy of an index page", func(t *testing.T) {
-		site := texts{"posts/one/index.html": `<a href="../../z.txt">z</a>`, "z.txt": "z"}
-		n.addTree(t, site.write(t), "kept")
-		for _, flag := range []string{"-nc", "-N"} {
-			dir := t.TempDir()
-			for range 2 {
-				must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"kept", dir, "-r"), flag, "--no-if-modified-since", "--default-page=.listing.html")...))
-			}
-			got := readTexts(t, dir)
-			maps.DeleteFunc(got, func(name, _ string) bool { return strings.HasSuffix(name, ".listing.html") })
-			if !maps.Equal(got, site) {
-				t.Errorf("with %s the copy has %.60q", flag, got)
-			}
-		}
-	})
+	t.Run("wget saves its cookies", func(t *testing.T) { fetchWithSavedCookies(t, n, 2) })
 	t.Run("wget continues a whole index page", func(t *testing.T) {
 		n.addTree(t, texts{"posts/index.html": "posts"}.write(t), "blog")
 		dir := t.TempDir()
 		for range 2 {
-			must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"blog", dir, "-r"), "-c", "--default-page=.listing.html")...))
+			must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"blog", dir, "-r"), "-c", listingsApart)...))
 		}
 		if got := readTexts(t, dir)["posts/index.html"]; got != "posts" {
 			t.Errorf("the page holds %.60q", got)
@@ -327,13 +341,10 @@ func subfolderIsInTwoFolders(t *testing.T, n *network) {
 	n.addTree(t, texts{"june/a": "inner"}.write(t), "films/2020")
 	n.wantMirrored(t, "films/2020/june", dir, inner)
 	n.addTree(t, texts{"2020/june/b": "outer"}.write(t), "films")
-	err := runCopier(n.mirrorCommand(n.Gateway+n.files()+"films/2020/june", dir, t.TempDir())...)
-	if got := readTexts(t, dir); err == nil || !strings.Contains(err.Error(), "409 Conflict") || !maps.Equal(got, inner) {
-		t.Errorf("rclone ends with %v, and leaves %v", err, got)
-	}
+	n.wantAmbiguous(t, "films/2020/june", inner)
 	for name, want := range map[string]texts{"films/2020": inner, "films": outer} {
 		dir := t.TempDir()
-		argv := n.mirrorCommand(n.Gateway+n.files()+name, dir, t.TempDir())
+		argv := n.mirrorCommand(n.Gateway+n.files()+strings.ReplaceAll(name, "/", "／"), dir, t.TempDir())
 		argv[slices.Index(argv, ":webdav:")] += strings.TrimPrefix("films/2020/june", name+"/")
 		must(t, runCopier(argv...))
 		if got := readTexts(t, dir); !maps.Equal(got, want) {
@@ -366,4 +377,44 @@ func TestWgetSkipsNoFileOfARejectedListingBehindACache(t *testing.T) {
 		return
 	}
 	listingBreaks(t, startNetwork(t, 7), "rows", false, asACache, "--reject", "index.html*")
+}
+
+// linkedSite has a page that leads wget to an index.html before it has come to that folder's listing.
+var linkedSite = texts{"index.html": `<a href="posts/one/index.html">one</a>`, "posts/one/index.html": `<a href="../../z.txt">z</a><a href="./">here</a>`, "posts/index.html": "posts", "z.txt": "z"}
+
+func TestWgetKeepsAStoredIndexPageWithItsDefaults(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.Open(t, "archive-425", `the page holds "<!doctype html>`) {
+		return
+	}
+	n, dir := startNetwork(t, 7), t.TempDir()
+	n.addTree(t, linkedSite.write(t), "site")
+	must(t, runCopier(wgetCommand(n.Gateway+n.files()+"site", dir, "-r")...))
+	if got := readTexts(t, dir)["posts/one/index.html"]; got != linkedSite["posts/one/index.html"] {
+		t.Errorf("the page holds %.60q", got)
+	}
+}
+
+// fetchWithSavedCookies has wget fetch each of two versions of a file, in at most so many runs.
+func fetchWithSavedCookies(t *testing.T, n *network, runs int) {
+	dir := texts{"jar": ""}.write(t)
+	jar := filepath.Join(dir, "jar")
+	for _, text := range []string{"first", "second"} {
+		n.addTree(t, texts{"news": text}.write(t), "daily")
+		var err error
+		for run := 0; run == 0 || err != nil && run < runs; run++ {
+			err = runCopier("wget", "--load-cookies", jar, "--save-cookies", jar, "--keep-session-cookies", "-O", filepath.Join(dir, "news"), n.Gateway+n.files()+"daily/news")
+		}
+		if got := readTexts(t, dir)["news"]; err != nil || got != text {
+			t.Errorf("the copy has %q, want %q: %v", got, text, err)
+		}
+	}
+}
+
+func TestWgetWithSavedCookiesGetsAChangedFileAtOnce(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.Open(t, "archive-606", "412 Precondition Failed") {
+		return
+	}
+	fetchWithSavedCookies(t, startNetwork(t, 7), 1)
 }

@@ -8,8 +8,8 @@ Status: fixed. Listed as `gateway/5`.
 
 **Cause.** One address stands for both, and the shortest name was taken.
 
-**Fix.** `rclone` sends the URL that it was given as its `Referer`. If that is a folder's name, the gateway keeps to that folder. To refuse the address would have broken the mirror of `photos` too.
+**Fix.** `rclone` sends the URL that it was given as its `Referer`. If two folders have that path, it gets 409, and `photos／2020` names the one that is meant. We first preferred the folder of that very name, which emptied a mirror of the subfolder instead.
 
-**Cost.** One more read of a manifest for each request, if the URL has several segments after the collection.
+**Cost.** See [archive-436](archive-436.md).
 
 **Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

@@ -1,6 +1,6 @@
-# archive-425: `wget -r` left a listing in the place of a stored `index.html`
+# archive-425: `wget -r` leaves a listing in the place of a stored `index.html`
 
-Status: fixed.
+Status: open.
 
 **Found by.** An independent test of the clients.
 
@@ -8,8 +8,12 @@ Status: fixed.
 
 **Cause.** `wget` saves a folder's listing as `index.html`, and does not fetch an address twice.
 
-**Fix.** For `wget`, a listing links to that file with a second slash. That is a new address for the same copy, so the stored page is written last. With `-nc`, `wget` replaces nothing, so that needs `--default-page`, as does `-c`.
+It does the same with `--trust-server-names` or `--content-disposition`, if a stored page links to a folder without the final slash.
 
-**Cost.** Such a page may be fetched twice.
+**Fix.** The documented command has `--default-page`, which keeps listings apart. Without that flag there is none.
+We tried a link with a second slash, `.//index.html`, which is a new address for the same copy. But `wget` then resolved the page's own links against that address. A redirect and two more special cases did not cure that: with `-nc`, or behind some proxies, `wget` never ended, lost its password or lost pages that `df229703` had kept. So we took it out.
+Not tried: a listing could link to every folder below it, so that all listings come before any page. That would walk the whole tree for each listing, and defeat `--level`.
 
-**Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.
+**Cost.** None so far.
+
+**Test.** `TestWgetKeepsAStoredIndexPageWithItsDefaults` in `e2e/outside`, with `-long`, which is expected to fail. `TestACopyHoldsOnlyWhatWasSaved` has the flag.

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** With these flags `wget` names a copy after the redirect that [archive-420](archive-420.md) added. With `-k`, a stored link to `a b/index.html` was also seen to become absolute.
 
-**Fix.** The redirect is gone. [A cookie](../mirrors.md#versions-go-in-cookies) names the version that `wget` was last sent, which bears on no name. The link to a stored `index.html` leads to its plain address. With `-nc` or `--no-if-modified-since`, `wget` had resolved that page's links against the link's double slash and exited with 8, so it now gets 204 for those that lead nowhere.
+**Fix.** The redirect is gone. [A cookie](../mirrors.md#versions-go-in-cookies) names the version that `wget` was last sent, which bears on no name. The link with a double slash, which [archive-425](archive-425.md) had added, is gone too.
 
-**Cost.** If a file changes while its download is broken, and a cache hides the range or cookies are off, `wget` fails where it had finished the older version. With `-k`, a link to a folder stays absolute if its `index.html` was fetched before its listing, which is where `df229703` lost the page.
+**Cost.** If a file changes while its download is broken, and a cache hides the range or cookies are off, `wget` fails where it had finished the older version. See also [archive-606](archive-606.md).
 
 **Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

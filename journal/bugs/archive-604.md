@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** The gateway looked for other bytes only in the history of the folder that has the address now.
 
-**Fix.** It looks in the history of every name that the address can stand for.
+**Fix.** It looks in the history of every listed folder that the address can stand for.
 
-**Cost.** A range without a condition or a cookie reads a history for each segment.
+**Cost.** A range without a condition or a cookie also reads the list of folders.
 
 **Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

@@ -29,11 +29,8 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	a, err := g.archive(segments[0])
-	var address string
-	if isWget(r) {
-		segments, address = undoLinkForWget(r, segments)
-	} else if err == nil && (isRclone(r) || r.Method == methodPropfind) {
-		segments, err = g.keepToMirrored(r, a, segments)
+	if err == nil && (isRclone(r) || r.Method == methodPropfind) {
+		err = g.checkMirrored(r, a, segments)
 	}
 	switch {
 	case err != nil:
@@ -52,11 +49,7 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	// rclone gives its copy the time from a confirmed listing, so it would never replace older bytes.
 	t.strict = t.strict || isRclone(r) && t.revision.IsZero()
 	p, err := g.find(w, r, a, segments[1:], t)
-	if misledByLink(r, segments, err) {
-		w.Header()["Cache-Control"] = cacheNever
-		w.WriteHeader(http.StatusNoContent)
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	} else if p.file.Kind == archive.Dir {
 		return serveDir(w, r, p.folder, p.file.Entry)
@@ -65,11 +58,6 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 		if p, err = g.keepToVersion(w, r, segments, p); err != nil {
 			return err
 		}
-	}
-	if address != "" {
-		w.Header().Set("Location", address)
-		w.WriteHeader(http.StatusFound)
-		return nil
 	}
 	return g.serveFile(w, r, p.folder, p.key, p.file)
 }

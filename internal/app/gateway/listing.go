@@ -170,11 +170,9 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, di
 }
 
 func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.Entry) error {
-	query, linkToFile := "", link
+	query := ""
 	if r.URL.Query().Has("revision") {
 		query = "?revision=" + folder.Block.Revision.String()
-	} else if isWget(r) {
-		linkToFile = linkForWget
 	}
 	for e, err := range folder.List(r.Context(), dir) {
 		if err != nil {
@@ -183,7 +181,7 @@ func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.
 		modified := e.Modified.UTC().Format(time.DateTime)
 		switch e.Kind {
 		case archive.File:
-			page.add(row{e.Name(), linkToFile(e.Name()) + query, humanize.IBytes(uint64(e.Size)), modified})
+			page.add(row{e.Name(), link(e.Name()) + query, humanize.IBytes(uint64(e.Size)), modified})
 		case archive.Dir:
 			page.add(row{e.Name() + "/", link(e.Name()) + "/" + query, "", modified})
 		case archive.Link:

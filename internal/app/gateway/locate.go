@@ -103,8 +103,8 @@ func literalSplits(most int, segments []string) (splits []split) {
 	return splits
 }
 
-// longSplits returns the further ways to read the segments whose names are in the list of folders.
-func longSplits(ctx context.Context, a *archive.Archive, segments []string, tried []split) ([]split, error) {
+// listedSplits returns the further ways to read the segments whose names are in the list of folders.
+func listedSplits(ctx context.Context, a *archive.Archive, segments []string, tried []split) ([]split, error) {
 	var names []string
 	splits := slices.DeleteFunc(splitsUpTo(proof.MaxNameBytes+1, segments), func(s split) bool { return slices.Contains(tried, s) })
 	for _, s := range splits {
@@ -117,14 +117,15 @@ func longSplits(ctx context.Context, a *archive.Archive, segments []string, trie
 	return slices.DeleteFunc(splits, func(s split) bool { return !slices.Contains(added, s.name) }), err
 }
 
-// allSplits returns every way to read the segments that [gateway.locate] might try.
-func allSplits(ctx context.Context, a *archive.Archive, segments []string) ([]split, error) {
-	splits := splitsOf(segments)
-	if len(segments) <= maxNameSegments {
-		return splits, nil
+// everySplit adds to some splits all the others whose names are in the list of folders. It fails unless that list is confirmed to have no more.
+func everySplit(ctx context.Context, a *archive.Archive, segments []string, splits ...split) ([]split, error) {
+	for {
+		more, err := listedSplits(ctx, a, segments, splits)
+		if len(more) == 0 || err != nil {
+			return splits, err
+		}
+		splits = append(splits, more...)
 	}
-	long, err := longSplits(ctx, a, segments, splits)
-	return append(splits, long...), err
 }
 
 // A place is what a split has led to. Its folder may be set without its file.
@@ -173,7 +174,7 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 		}
 		marks = marks.And(client.CaveatOf(err))
 		if i+1 == short && len(segments) > maxNameSegments {
-			long, err := longSplits(ctx, a, segments, splits)
+			long, err := listedSplits(ctx, a, segments, splits)
 			if err != nil {
 				return place{}, marks.Qualify(err)
 			}

@@ -44,6 +44,11 @@ func (v version) remember(w http.ResponseWriter, cookie, scope string) {
 	http.SetCookie(w, &http.Cookie{Name: cookie, Path: scope, Value: v.subject + "/" + v.revision + "/" + v.tag})
 }
 
+// forgetSent goes with a refusal that ends a download, so that a cookie which wget saves does not fail its next run too.
+func forgetSent(w http.ResponseWriter) {
+	http.SetCookie(w, &http.Cookie{Name: sentCookie, Path: "/", MaxAge: -1})
+}
+
 // recall returns the version in the first cookie of a name, which is the one with the longest path, or else the zero version.
 func recall(r *http.Request, cookie string) version {
 	if c, err := r.Cookie(cookie); err == nil {
@@ -75,6 +80,9 @@ func (g *gateway) keepToVersion(w http.ResponseWriter, r *http.Request, segments
 		}
 		if err == nil && p.file.Tag() != sent.tag {
 			err = errOtherVersion
+		}
+		if err == errOtherVersion {
+			forgetSent(w)
 		}
 	} else if wantsBarePart(r) {
 		err = g.checkPart(r, segments, p)
@@ -114,6 +122,7 @@ func refuseToResume(w http.ResponseWriter, r *http.Request, size int64, tag stri
 	page, sent := version{subject: digest(r.URL.RequestURI()), tag: tag}, recall(r, sentCookie)
 	// The same page is sent twice if no range shows, since a cache turns a HEAD into a GET.
 	if sent.subject == page.subject && sent != page || wantsBarePart(r) && !startsAt(r, size) {
+		forgetSent(w)
 		return errOtherVersion
 	}
 	page.remember(w, sentCookie, "/")
@@ -137,7 +146,7 @@ func (g *gateway) checkPart(r *http.Request, segments []string, p place) error {
 	if err != nil {
 		return err
 	}
-	splits, err := allSplits(r.Context(), p.key.archive, segments[1:])
+	splits, err := everySplit(r.Context(), p.key.archive, segments[1:], split{name: p.folder.Name, path: p.key.path})
 	for i := 0; i < len(splits) && err == nil; i++ {
 		err = g.checkHistory(r.Context(), c, splits[i], p)
 	}

@@ -1,0 +1,15 @@
+# archive-606: `wget` with saved session cookies fails once when a file has changed
+
+Status: open.
+
+**Found by.** An independent test of the fix [archive-435](archive-435.md).
+
+**How it showed.** With `--keep-session-cookies` and one jar for all its runs, `wget` got 412 for a changed file, if that was the last that it had fetched. `df229703` does not have this.
+
+**Cause.** The request is the same as that of a resumed download whose range a cache has taken out.
+
+**Fix.** The refusal ends the cookie, so the next run works. To serve the first would join two versions behind a cache, which is worse.
+
+**Cost.** None so far.
+
+**Test.** `TestWgetWithSavedCookiesGetsAChangedFileAtOnce` in `e2e/outside`, with `-long`, which is expected to fail.
