@@ -76,7 +76,13 @@ func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
 	return data, err
 }
 
-// IsReceipt reports whether r holds a receipt, without consuming any of it.
+// BeginsAsReceipt reports whether r starts with a receipt's header and a well-formed proof, as no other file does by chance.
+func BeginsAsReceipt(r io.Reader) bool {
+	_, err := receiptReader{bufio.NewReader(r)}.proof()
+	return err == nil
+}
+
+// IsReceipt tells a receipt from a proof by its first bytes, without consuming any of them.
 func IsReceipt(r *bufio.Reader) bool {
 	magic, _ := r.Peek(len(receiptFormat.Magic))
 	return string(magic) == receiptFormat.Magic
@@ -112,19 +118,25 @@ func (r receiptReader) frame(limit int) ([]byte, error) {
 	return data, err
 }
 
-// head reads the proof, and the manifest that it proves.
-func (r receiptReader) head(v *proof.Verifier, now proof.Time) (verified proof.Verified, m Manifest, err error) {
+// proof reads the header and the proof, and does not verify it.
+func (r receiptReader) proof() (*proof.Proof, error) {
 	start, _ := r.Peek(len(receiptFormat.Header()))
 	if _, err := receiptFormat.CutHeader(start); err != nil {
-		return verified, m, fmt.Errorf("%w: %w", ErrFormat, err)
+		return nil, fmt.Errorf("%w: %w", ErrFormat, err)
 	}
 	r.Discard(len(start))
 	file, err := r.frame(proof.MaxProofBytes)
 	if err != nil {
-		return verified, m, err
+		return nil, err
 	}
 	p := new(proof.Proof)
-	if err := p.UnmarshalBinary(file); err != nil {
+	return p, p.UnmarshalBinary(file)
+}
+
+// head reads the proof, and the manifest that it proves.
+func (r receiptReader) head(v *proof.Verifier, now proof.Time) (verified proof.Verified, m Manifest, err error) {
+	p, err := r.proof()
+	if err != nil {
 		return verified, m, err
 	}
 	if verified, err = v.Verify(p, now); err != nil {

@@ -25,6 +25,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 )
 
@@ -51,9 +53,15 @@ type RestoreOptions struct {
 // Whatever the disk will not take is named and left out too, but a file of which it refuses only the permissions or time is kept, and counted in the error.
 // A folder that is left out is named
 // for all that is in it, which is counted, and is put nowhere else.
+//
+// Where dir is a home or has one below it, whatever has the name of one of that home's own files or folders is named and left out.
+// A dir inside such a folder is [client.ErrBadInput].
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	if below := path.Clean("./" + o.Path); o.Path != "" && (below == "." || !filepath.IsLocal(below)) {
 		return fmt.Errorf("%w: the path %q leads to nothing inside the folder; to restore all of it, give no path", client.ErrBadInput, o.Path)
+	}
+	if name := home.OwnName(dir, home.IsHome); name != "" {
+		return fmt.Errorf("%w: %s belongs to a home, which keeps its %s there; name another folder", client.ErrBadInput, dir, name)
 	}
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
 	if err != nil {
@@ -68,6 +76,8 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	}
 	defer root.Close()
 	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind)}
+	r.target = home.RealPath(dir)
+	r.targetIsHome = home.IsHome(r.target)
 	r.network, r.hangUp = context.WithCancelCause(r.files.ctx)
 	defer r.hangUp(nil)
 	if err := r.files.finish(r.all(r.network, start)); err != nil {
@@ -90,6 +100,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 var (
 	errInTheWay = errors.New("something of another kind has that name; move it away")
 	errKey      = fmt.Errorf("it is a secret key, and is never replaced: %w", errInTheWay)
+	errHome     = errors.New("a home keeps its secret key or another of its own files under that name; restore this path into another folder")
 	errUnfit    = errors.New("this disk cannot hold a link, such a name, or so large a file; use another disk")
 	errTwin     = errors.New("the folder has that name in another case or spelling too, and this disk may not tell the two apart; use another disk, or restore this path alone into another folder")
 )
@@ -105,6 +116,9 @@ type restorer struct {
 	claimed  map[[8]byte]Kind        // what came first at each path, by a short hash of its blurred form
 	pack     []Entry                 // files of one pack, which will be fetched once for them all
 	unlisted bool                    // a part of the index is missing, and with it perhaps the folders of later entries
+
+	target       string // the path of root
+	targetIsHome bool
 
 	probed, normalizing bool // whether the disk has been asked if it ignores how accents are written, and what it said
 
@@ -134,6 +148,7 @@ type enteredDir struct {
 	perm     fs.FileMode
 	modified time.Time
 	found    bool // it was there already, and only leads to what is restored
+	isHome   bool // it was one before anything was restored into it
 }
 
 func (d *enteredDir) path() string {
@@ -351,13 +366,25 @@ func (r *restorer) claim(e Entry) (added [][8]byte, _ error) {
 }
 
 // checkName refuses a path whose last name the disk may read as empty. Such an entry would spoil its whole folder.
+// It also refuses one of a home's own names, whether or not the home has that file yet.
 func (r *restorer) checkName(path string) error {
+	if r.isHome(parent(path)) && home.Keeps(decodeLoosely(filepath.Base(path))) {
+		return fmt.Errorf("restore %q: %w", path, errHome)
+	}
 	if decoded := decodeLoosely(path); decoded != path && (decoded == "" || strings.HasSuffix(decoded, "/")) {
 		if same, _ := ignoresCase(r.root, path); same {
 			return fmt.Errorf("restore %q: %w", path, errUnfit)
 		}
 	}
 	return nil
+}
+
+func (r *restorer) isHome(dir string) bool {
+	if dir == "" {
+		return r.targetIsHome
+	}
+	d := r.entered[keyOf(dir)]
+	return d != nil && d.isHome
 }
 
 // blur drops from a path what the disk may ignore: case, dots and spaces at the end of a name, and how accents are written.
@@ -436,14 +463,18 @@ func (r *restorer) startPack() error {
 			arriving.size += e.Size
 		}
 		pack := sync.OnceValues(func() ([]byte, error) { return r.chunk(files[0].content.ChunkID, arriving.advance) })
-		defer arriving.finish()
+		whole := true
 		for _, e := range files {
 			if r.alreadyThere(e) {
 				continue
 			}
-			if err := r.doWithout(r.write(e, source{fetch: func(blob) ([]byte, error) { return pack() }})); err != nil {
+			err := r.write(e, source{fetch: func(blob) ([]byte, error) { return pack() }})
+			if whole = whole && err == nil; r.doWithout(err) != nil {
 				return err
 			}
+		}
+		if whole {
+			arriving.finish()
 		}
 		return nil
 	})
@@ -456,8 +487,11 @@ func (r *restorer) counting() source {
 		if b.depth == 0 {
 			share.size = b.size
 		}
-		defer share.finish()
-		return r.chunk(b.ChunkID, share.advance)
+		plain, err := r.chunk(b.ChunkID, share.advance)
+		if err == nil {
+			share.finish()
+		}
+		return plain, err
 	}}
 }
 
@@ -497,7 +531,7 @@ func (r *restorer) miss(err error) {
 	}
 }
 
-// checkNetwork hangs up if nobody answers at all, neither peers nor stewards, since each chunk would otherwise take minutes to fail.
+// checkNetwork hangs up if there is no sign of any peer, since each chunk would otherwise take minutes to fail.
 // That one cohort is away says nothing of the others, so it does not hang up while any chunk has come lately.
 func (r *restorer) checkNetwork() {
 	r.probing.Lock()
@@ -526,8 +560,11 @@ func (r *restorer) checkNetwork() {
 
 var errNetworkGone = fmt.Errorf("%w: the network no longer answers", client.ErrRefused)
 
-// showsLife reports whether the outcome of a read shows that somebody has answered.
+// showsLife reports whether the outcome of a read shows that some peer is there. Stewards alone serve no chunk.
 func showsLife(err error) bool {
+	if errors.As(err, new(survey.NoPeer)) {
+		return false
+	}
 	return !passing(err) || slices.ContainsFunc([]error{client.ErrGap, client.ErrCohort, client.ErrStewards, wire.ErrBusy}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
@@ -578,7 +615,7 @@ func (r *restorer) passThrough(e Entry) error {
 
 // enter makes sure of a folder that we can write in, and notes the attributes that it is to get in the end.
 func (r *restorer) enter(e Entry) error {
-	d := &enteredDir{r.entered[keyOf(parent(e.Path))], strings.Clone(e.Name()), e.Perm, e.Modified, false}
+	d := &enteredDir{r.entered[keyOf(parent(e.Path))], strings.Clone(e.Name()), e.Perm, e.Modified, false, home.IsHome(filepath.Join(r.target, e.Path))}
 	if d.in == nil && parent(e.Path) != "" {
 		return fmt.Errorf("%w: %q is not in a folder", ErrFormat, e.Path)
 	} else if r.entered[keyOf(e.Path)] == nil && int64(len(r.entered)) >= r.folder.FoldersAndLinks {

@@ -15,12 +15,14 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/protocol/survey"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -634,6 +636,32 @@ func TestARestoreRestoresOrNamesEveryFileWhateverIsAway(t *testing.T) {
 			t.Errorf("%d files are restored and %d are named: %.300v", got, named, err)
 		}
 	}
+}
+
+func TestARestoreStopsFetchingOnceOnlyStewardsAnswer(t *testing.T) {
+	a, m := newArchive()
+	dir := treeOf(t, "page")
+	write(t, dir+"/film", noise(2<<20))
+	f, _ := add(t, a, dir, "tree")
+	a.timeout = time.Microsecond
+	away := slices.Concat(contentAt(t, f, "page").names(), contentAt(t, f, "film").names())
+	a.chunks = troubled{collection: m, get: func(name string) error {
+		if slices.Contains(away, name) || !strings.Contains(name, "chunk") {
+			return errors.Join(client.ErrRefused, survey.NoPeer{Cause: client.ErrCohort})
+		}
+		return nil
+	}}
+	synctest.Test(t, func(t *testing.T) {
+		a.reads = pace{} // it has times of the real clock
+		var progress Progress
+		err := f.Restore(t.Context(), t.TempDir(), RestoreOptions{Progress: &progress})
+		if !errors.Is(err, errNetworkGone) || strings.Count(err.Error(), `restore "`) != 2 {
+			t.Errorf("it ends with %v", err)
+		}
+		if done := progress.Done.Load(); done != 0 {
+			t.Errorf("%d bytes count as done", done)
+		}
+	})
 }
 
 func TestAFullDiskGetsEveryFileThatFits(t *testing.T) {

@@ -265,3 +265,7 @@ These were fixed after `df229703`:
 - [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside
+- [archive-640](bugs/archive-640.md): `restore` replaced a home's own files
+- [archive-641](bugs/archive-641.md): Three slips in a path still destroyed data
+- [archive-642](bugs/archive-642.md): With every peer dead, `restore` waited out each chunk
+- [archive-643](bugs/archive-643.md): After `key` or a failed `register`, a home that was not mounted read as empty

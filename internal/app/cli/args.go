@@ -123,10 +123,10 @@ func multiaddrs(addrs []string) ([]string, error) {
 
 // openInput opens a file, or stdin for "-".
 func openInput(path string) (io.ReadCloser, error) {
-	if path != "-" {
-		return os.Open(path)
-	} else if stdinWasClosed() {
+	if stdinWasClosed() && (path == "-" || namesStdin(path)) {
 		return nil, badInput("standard input is closed; if you mean no bytes, name %s as the file", os.DevNull)
+	} else if path != "-" {
+		return os.Open(path)
 	}
 	return io.NopCloser(os.Stdin), nil
 }

@@ -191,8 +191,6 @@ func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error
 	dir, _, err := g.openHome()
 	if err != nil {
 		return err
-	} else if err := home.MakeVisitor(dir); err != nil {
-		return err
 	}
 	c, err := cmd.openClient(dir)
 	if err != nil {

@@ -148,7 +148,7 @@ func (g *globals) connect(f func(*client.Client) error) error {
 		ctx, cancel := g.bound(interruptible())
 		defer cancel()
 		if _, err := c.Network().Writers(ctx, c.Collection()); errors.Is(err, client.ErrAbsent) {
-			return badInput("the key in %s was made only to read, and is not registered; %s", dir, advice)
+			return badInput("the key in %s is not registered; %s", dir, advice)
 		} else if err != nil && !g.hasBlocks(c) {
 			return fmt.Errorf("find out whether the key in %s has a collection, since no --collection is given: %w", dir, err)
 		}
@@ -169,8 +169,6 @@ func (g *globals) hasBlocks(c *client.Client) bool {
 func (g *globals) dial(f func(*client.Client) error) error {
 	dir, _, err := g.openHome()
 	if err != nil {
-		return err
-	} else if err := home.MakeVisitor(dir); err != nil {
 		return err
 	}
 	own, err := client.OpenWithin(dir, g.timeout())

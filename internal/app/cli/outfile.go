@@ -79,17 +79,13 @@ func checkDistinct(paths []string) error {
 }
 
 // sameTarget reports whether writing to two paths would put one's contents in the place of the other's, or join them.
-// Disks such as exFAT ignore case, and dots at the end of a name.
 func sameTarget(a, b string) bool {
 	if isStdout(a) && isStdout(b) {
 		return true
 	}
 	a, _, _ = findTarget(a)
 	b, _, _ = findTarget(b)
-	aIn, _ := os.Stat(dirOf(a) + ".")
-	bIn, _ := os.Stat(dirOf(b) + ".")
-	name := func(path string) string { return strings.TrimRight(filepath.Base(path), ".") }
-	return a != "" && b != "" && strings.EqualFold(name(a), name(b)) && os.SameFile(aIn, bIn)
+	return a != "" && b != "" && alike(a, b) && sameFile(dirOf(a)+".", dirOf(b)+".")
 }
 
 // dirOf returns all of a path but its last name. It is not cleaned, since ".." may follow a link.

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"io"
 	"os"
 	"path/filepath"
@@ -61,8 +59,7 @@ func (g *globals) checkPaths(command *kong.Context) error {
 
 // checkOutput refuses an output that is an input, a secret key, or any of a home's own files but the one that is allowed.
 func (g *globals) checkOutput(out string, inputs []string, allowed string) error {
-	head := headOf(out)
-	if home.HoldsKey(head) {
+	if home.HoldsKey(headOf(out)) {
 		return badInput("%s is a secret key, and is never replaced", out)
 	} else if name := g.nameInHome(out); name != "" && name != allowed {
 		return badInput("%s belongs to a home, which keeps its %s there; name another file", out, name)
@@ -72,16 +69,24 @@ func (g *globals) checkOutput(out string, inputs []string, allowed string) error
 		return nil
 	}
 	for _, in := range inputs {
-		info, err := os.Stat(in)
-		if stdin, _ := os.Stdin.Stat(); os.SameFile(old, info) || in == "-" && os.SameFile(old, stdin) {
+		if stdin, _ := os.Stdin.Stat(); sameFile(in, out) || in == "-" && os.SameFile(old, stdin) {
 			return badInput("%s is what this command reads, so it cannot be an output too", out)
 		}
 		// A tree may hold the receipt of its last revision.
-		if err == nil && old.Size() > 0 && encloses(in, out) && !archive.IsReceipt(bufio.NewReader(bytes.NewReader(head))) {
+		if old.Size() > 0 && encloses(in, out) && !holdsReceipt(out) {
 			return badInput("%s is one of the files in %s, so it cannot be an output too", out, in)
 		}
 	}
 	return nil
+}
+
+func holdsReceipt(path string) bool {
+	f, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return archive.BeginsAsReceipt(f)
 }
 
 // headOf returns the first bytes of a plain file, or none if there is no such file that can be read.
@@ -104,37 +109,59 @@ func (g *globals) nameInHome(path string) string {
 	if target, _, _ := findTarget(path); target != "" {
 		path = target // a link may lead to a file that is yet to be made
 	}
-	for path = realPath(path); path != filepath.Dir(path); path = filepath.Dir(path) {
-		dir, name := filepath.Dir(path), filepath.Base(path)
-		if home.Keeps(name) && (home.HasKey(dir) || g.Home != "" && dir == realPath(g.Home)) {
-			return name
-		}
-	}
-	return ""
+	return home.OwnName(path, func(dir string) bool { return home.HasKey(dir) || g.Home != "" && dir == home.RealPath(g.Home) })
 }
 
-// realPath returns a path as an absolute one with no link in it. Its last names need not exist.
-func realPath(path string) string {
-	if !filepath.IsAbs(path) { // filepath.Abs would take ".." off the way by which the shell came here
-		working, _ := os.Getwd()
-		path = working + string(filepath.Separator) + path
+// sameFile reports whether two paths lead to one file or folder. Under FUSE, exFAT gives each
+// spelling of a name its own inode, so two spellings are two files only if their folder lists both.
+func sameFile(a, b string) bool {
+	aInfo, aErr := os.Stat(a)
+	bInfo, bErr := os.Stat(b)
+	if aErr != nil || bErr != nil {
+		return false
+	} else if os.SameFile(aInfo, bInfo) {
+		return true
 	}
-	if real, err := filepath.EvalSymlinks(path); err == nil {
-		return real
+	return spellOneName(home.RealPath(a), home.RealPath(b))
+}
+
+// spellOneName reports whether two paths, both of which the disk has found, can only stand for one entry of a folder.
+func spellOneName(a, b string) bool {
+	if !alike(a, b) || !sameFile(filepath.Dir(a), filepath.Dir(b)) {
+		return false
 	}
-	dir, name := filepath.Split(strings.TrimRight(path, string(filepath.Separator)))
-	return filepath.Join(realPath(dir), name)
+	list, _ := os.ReadDir(filepath.Dir(a))
+	list = slices.DeleteFunc(list, func(e os.DirEntry) bool { return e.Name() != filepath.Base(a) && e.Name() != filepath.Base(b) })
+	return len(list) < 2
+}
+
+// alike reports whether the last names of two paths are one on a disk such as exFAT, which ignores case, and dots at the end.
+func alike(a, b string) bool {
+	return strings.EqualFold(strings.TrimRight(filepath.Base(a), "."), strings.TrimRight(filepath.Base(b), "."))
+}
+
+// namesStdin reports whether a path stands for descriptor 0, as /dev/stdin does.
+func namesStdin(path string) bool {
+	if _, err := os.Stat(path); err != nil { // as for links that go round
+		return false
+	}
+	for filepath.Base(path) != "0" || filepath.Base(home.RealPath(dirOf(path))) != "fd" {
+		next, notLink := os.Readlink(path)
+		if notLink != nil {
+			return false
+		} else if !filepath.IsAbs(next) {
+			next = dirOf(path) + next
+		}
+		path = next
+	}
+	return true
 }
 
 // encloses reports whether path is outer or lies below it, wherever links to either lead. It may be about to be made.
 func encloses(outer, path string) bool {
-	top, err := os.Stat(outer)
-	if err != nil {
-		return false
-	}
-	path = realPath(path)
+	path = home.RealPath(path)
 	for below := ""; path != below; path, below = filepath.Dir(path), path {
-		if info, err := os.Stat(path); err == nil && os.SameFile(info, top) {
+		if sameFile(path, outer) {
 			return true
 		}
 	}

@@ -136,6 +136,7 @@ func (n *Network) open(plan Plan) error {
 	if n.Owner, err = home.Identity(n.Home()); err != nil {
 		return err
 	}
+	home.NoteRegistered(n.Home()) // the network registers its own owner
 	n.Genesis, err = home.Genesis(n.Dir)
 	switch {
 	case errors.Is(err, home.ErrNoGenesis):

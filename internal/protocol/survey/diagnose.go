@@ -16,13 +16,19 @@ var (
 	ErrCohort   = errors.New("the block's cohort is not working")
 )
 
+// NoPeer marks a cause that was found with no sign of any peer: none has answered, and no working council takes any for live.
+type NoPeer struct{ Cause error }
+
+func (n NoPeer) Error() string { return n.Cause.Error() }
+func (n NoPeer) Unwrap() error { return n.Cause }
+
 // seedsProbed is enough that one of them is likely to be up.
 const seedsProbed = 4
 
 // Diagnose asks the stewards and a cohort how they are, all at once, and returns why a call
 // to that cohort cannot succeed, or nil if it sees no reason. It goes by the answers that have
 // come when the link ends. Without members, it diagnoses a call that needs only the stewards.
-func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.Contact) error {
+func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.Contact) (cause error) {
 	g, l := s.Verifier.Genesis(), &ledger{council: s.Verifier.Council()}
 	for _, steward := range l.council {
 		link.Ask(steward.Contact, &wire.AskLedger{AfterReport: noReports}, askTimeout)
@@ -34,7 +40,12 @@ func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.C
 	for _, seed := range g.Seeds[:min(len(g.Seeds), seedsProbed)] { // only to tell whether the caller's own line works
 		link.Ask(seed, &wire.Locate{Block: block}, askTimeout)
 	}
-	var anyone bool
+	var anyone, anyPeer bool
+	defer func() {
+		if cause != nil && !anyPeer && (!errors.Is(cause, ErrCohort) || l.live() == 0) {
+			cause = NoPeer{cause}
+		}
+	}()
 	var answering, open int
 	for until := link.Now().Add(askTimeout); awaited > 0 || !anyone && link.Waiting() > 0; {
 		a, ok := link.Next(until)
@@ -42,7 +53,9 @@ func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.C
 			break
 		}
 		awaited -= count(!rpc.Is[*wire.Locate](a.Request))
-		anyone = anyone || a.Reply != nil || errors.As(a.Err, new(*wire.Failure))
+		if a.Reply != nil || errors.As(a.Err, new(*wire.Failure)) {
+			anyone, anyPeer = true, anyPeer || !rpc.Is[*wire.AskLedger](a.Request)
+		}
 		switch reply := a.Reply.(type) {
 		case *wire.Ledger:
 			if l.council.Seat(a.From.ID) >= 0 {

@@ -247,6 +247,28 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestADiagnosisSaysWhetherThereIsAnySignOfAPeer(t *testing.T) {
+	for name, c := range map[string]struct {
+		cause func(*world)
+		none  bool
+	}{
+		"every peer is dead":            {func(w *world) { w.silenceAll(); w.killPeers(7) }, true},
+		"so are two stewards":           {func(w *world) { w.killStewards(2); w.killPeers(7) }, true},
+		"one member answers":            {func(w *world) { w.silenceAll(); w.killPeers(6) }, false},
+		"the stewards hear other peers": {func(w *world) { w.killPeers(7) }, false},
+	} {
+		w := newWorld(7)
+		c.cause(w)
+		var cohort []proof.Contact
+		for _, p := range w.peers {
+			cohort = append(cohort, p.Contact())
+		}
+		if err := w.Diagnose(w.link, proof.BlockID{}, cohort); err == nil || errors.As(err, new(NoPeer)) != c.none {
+			t.Errorf("%s: %#v", name, err)
+		}
+	}
+}
+
 // Three members are evicted and keep running. The stewards hear all of them, and the eighth peer is dead.
 func TestEvictionsAreNotBlamedOnTheStewardsWhenAnotherPeerIsDead(t *testing.T) {
 	w := newWorld(7)

@@ -13,7 +13,7 @@
 //	floors          the newest revision seen of each block (package floors)
 //	has-floors      there once the floors are, so that their loss is noticed
 //	grants/         permission to write to other owners' collections
-//	visitor         names a key that was made only to read, until its collection is seen to be registered
+//	visitor         names a key that was made here, until its collection is seen to be registered
 //	gateway.token   what a PUT through the gateway must present
 //
 // And a peer's:
@@ -85,13 +85,6 @@ func sparePath(dir string) string { return filepath.Join(dir, "spare") }
 
 func spareLeavingPath(dir string) string { return filepath.Join(dir, "spare.leaving") }
 
-// ownNames matches what any role keeps in a home, and the files that it keeps beside those.
-var ownNames = regexp.MustCompile(`(?i)^(identity\.key|(genesis|limits|reach)\.json|gateway\.token|routes(\.pass|\.no-udp)?|floors(\.until-.*)?|has-floors|grants|` +
-	`witnessed|unused|inviter|visitor|lock|directory|store(\.id|\.mark(\.checked)?|\.former)?|findings|leaving|left|spare(\.leaving)?|unaccounted|epochs|annals|marks(\.log)?|consensus)$`)
-
-// Keeps reports whether a file or folder of this name in a home is the home's own, and not the user's.
-func Keeps(name string) bool { return ownNames.MatchString(name) }
-
 // HasKey reports whether a folder has a key file, sound or not.
 func HasKey(dir string) bool {
 	_, err := os.Stat(IdentityPath(dir))
@@ -144,6 +137,7 @@ func Identity(dir string) (proof.Secret, error) {
 			return proof.Secret{}, damaged(path, fs.ErrNotExist, remedy)
 		}
 	}
+	isNew := IsNew(dir)
 	file, err := readOrCreate(path, func() []byte { return keyFile(proof.NewSecret()) })
 	if err != nil {
 		return proof.Secret{}, err
@@ -151,8 +145,10 @@ func Identity(dir string) (proof.Secret, error) {
 	secret, err := parseKeyFile(file)
 	if err != nil {
 		return proof.Secret{}, damaged(path, err, "restore it from a backup")
+	} else if isNew {
+		err = markVisitor(dir, secret.Key())
 	}
-	return secret, nil
+	return secret, err
 }
 
 // tracesOfKey returns those files of a home that a client, a peer, a steward or an inviter makes only after it has its key.

@@ -10,20 +10,13 @@ import (
 
 func visitorPath(dir string) string { return filepath.Join(dir, "visitor") }
 
-// MakeVisitor gives a new home a key, and notes that nobody has asked for one. The folder
-// may be the bare mount point of the true home, so that key's collection must not pass for the owner's.
-func MakeVisitor(dir string) error {
-	if !IsNew(dir) {
-		return nil
-	}
-	secret, err := Identity(dir)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(visitorPath(dir), []byte(secret.Key().String()), 0o644)
+// markVisitor notes that a key has just been made. The folder may be the bare
+// mount point of the true home, so that key's collection must not pass for the owner's.
+func markVisitor(dir string, key proof.Key) error {
+	return durable.WriteFile(visitorPath(dir), []byte(key.String()), 0o644)
 }
 
-// IsVisitor reports whether MakeVisitor has made this key.
+// IsVisitor reports whether this key was made in the home, and has not yet been seen to have a collection.
 func IsVisitor(dir string, key proof.Key) bool {
 	note, _ := os.ReadFile(visitorPath(dir))
 	return string(note) == key.String()
