@@ -6,7 +6,7 @@
 |---|---|---|---|---|
 | flawed | some reads fail | go on | the seat lacks those copies | `corruption` |
 | unwritable | writes fail, with space free | say that it is full | it cannot save writes | `corruption` |
-| slow | one call has taken 5 s | go on | it is busy, so the verdict is `degraded` | none |
+| slow | one call has taken 5 s, or [a few have lately](bugs/store-626.md) | go on | it is busy, so the verdict is `degraded` | none |
 | unreadable | nothing of the log can be read, or the index cannot be used | stop | it counts as silent | `corruption` |
 | hung | one call has taken 20 s | stop | it counts as silent | `corruption` |
 

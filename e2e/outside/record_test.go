@@ -56,7 +56,7 @@ type call struct {
 	Content      string   `json:",omitzero"` // a digest; no two puts send the same bytes
 	Fresh, Gap   bool     `json:",omitzero"`
 	Dubious      bool     `json:",omitzero"` // a read was forked or unanchored
-	Unsure       bool     `json:",omitzero"` // it was only unanchored, and too few members were in reach to confirm it
+	Unsure       bool     `json:",omitzero"` // it was only unanchored, and was unconfirmed or had a gap
 	Verdict      string   `json:",omitzero"` // of the offline verifier, on a valid proof
 	Doubtful     bool     `json:",omitzero"` // what a command has printed calls for a caveat
 	Caveat       bool     `json:",omitzero"` // it has exited with one

@@ -10,7 +10,7 @@ const (
 	Flawed
 	// Unwritable means that the disk refuses writes although it has free space, as [Store.Full] last found it.
 	Unwritable
-	// Slow means that the disk has been at one call for so long that nobody can tell yet whether it works.
+	// Slow means that the disk has been at one call for so long that nobody can tell yet whether it works, or has lately been as long at a few.
 	Slow
 	// Unreadable means that the disk reads nothing of the log, or that the store cannot use its index.
 	Unreadable
@@ -42,12 +42,13 @@ func (h Health) String() string {
 
 // Health returns the state of the disk. It never waits for the disk, nor for anybody who does.
 func (s *Store) Health() Health {
+	longCalls, theirTicks := s.calls.lately()
 	switch waited := s.calls.longest(); {
 	case waited >= hungTicks:
 		return Hung
 	case s.blind.Load():
 		return Unreadable
-	case waited >= slowTicks:
+	case waited >= slowTicks, longCalls > 1 && theirTicks > slowTicks: // a write takes two syncs
 		return Slow
 	case s.unwritable.Load():
 		return Unwritable

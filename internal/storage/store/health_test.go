@@ -43,6 +43,18 @@ func TestADiskThatIsAlwaysBusyIsNeverTakenForHung(t *testing.T) {
 	}
 }
 
+func TestADiskWhoseCallsAreAllLongIsSlowBetweenThemToo(t *testing.T) {
+	for _, seconds := range []int{4, 8, 19} {
+		r, c := inMemory(t, store.Options{}), newWorld().commit("atlas", 1, 100)
+		check(r.write(c))
+		r.disk.FailReads(func(string, int64, int) error { watch(r, seconds); return nil })
+		r.mustHave(c)
+		r.mustHave(c)
+		equal(t, "the health just after two long calls", watch(r, 2), store.Slow)
+		equal(t, "the health half a minute later", watch(r, 30), store.Sound)
+	}
+}
+
 func TestADiskThatReadsNothingIsOutOfServiceUntilItReadsAgain(t *testing.T) {
 	for _, syncs := range []error{nil, syscall.EIO} {
 		r, c := inMemory(t, store.Options{}), newWorld().commit("atlas", 1, 100)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/bits"
 	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/storage/store/index"
@@ -12,7 +13,8 @@ import (
 type diskCalls struct {
 	groups  [2]atomic.Int64
 	joining atomic.Uint32
-	waited  atomic.Int64 // ticks since the groups changed places
+	waited  atomic.Int64  // ticks since the groups changed places
+	waits   atomic.Uint32 // a bit for each of the last ticks, set if one call outlasted it
 }
 
 // begin counts a call, and returns the count from which to take it when it has ended.
@@ -25,12 +27,19 @@ func (c *diskCalls) begin() *atomic.Int64 {
 func (c *diskCalls) emptied() bool { return c.groups[1-c.joining.Load()].Load() == 0 }
 
 func (c *diskCalls) tick() {
-	if c.emptied() {
+	if c.waits.Store(c.waits.Load() << 1); c.emptied() {
 		c.waited.Store(0)
 		c.joining.Store(1 - c.joining.Load())
 	} else {
 		c.waited.Add(1)
+		c.waits.Or(1)
 	}
+}
+
+// lately returns how many long calls there have been in the last 32 ticks, and how many of those ticks they took.
+func (c *diskCalls) lately() (calls, ticks int) {
+	waits := c.waits.Load()
+	return bits.OnesCount32(waits &^ (waits >> 1)), bits.OnesCount32(waits)
 }
 
 // longest returns a number of ticks for which some call has been under way.
