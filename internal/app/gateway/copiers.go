@@ -43,7 +43,7 @@ func referred(r *http.Request, segments []string) int {
 }
 
 var errAmbiguous = errors.New("two folders have this path; end the mirror's URL with the name of one, with " + wideSlash +
-	" for each slash in it, and put the rest after :webdav:")
+	" for each slash in it, and give the rest as :webdav:PATH")
 
 // checkMirrored refuses a mirror whose URL is a path in two folders, since nothing says which of them it has followed so far.
 // rclone sends that URL as the Referer of every request.
