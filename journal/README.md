@@ -270,3 +270,4 @@ These were fixed after `df229703`:
 - [archive-642](bugs/archive-642.md): With every peer dead, `restore` waited out each chunk
 - [archive-643](bugs/archive-643.md): After `key` or a failed `register`, a home that was not mounted read as empty
 - [store-626](bugs/store-626.md): With three slow disks in a cohort, writes failed while `status` mostly said `ok`
+- [repair-541](bugs/repair-541.md): A peer that had moved was blamed for an omission while the stewards were stuck

@@ -247,7 +247,9 @@ func (r *Repairer) recallAccused() {
 // That also tells a member that withholds from one that is out of reach: the
 // stewards hear of both, but silence alone is no omission.
 func (r *Repairer) accuse(link rpc.Link, s *suspect) error {
-	if route := r.routeOf(&s.seat); route != nil && !r.isOpen(route) {
+	route := r.routeOf(&s.seat)
+	closed := route != nil && !r.isOpen(route)
+	if closed {
 		// It may be this peer that has slept through the end of the term.
 		if r.follow(link, route); r.routeOf(&s.seat) == nil {
 			return nil
@@ -260,7 +262,8 @@ func (r *Repairer) accuse(link rpc.Link, s *suspect) error {
 	} else if err != nil {
 		return err
 	}
-	if silent := errors.Is(s.failure, rpc.ErrUnreachable) && errors.Is(asked, rpc.ErrUnreachable); !silent {
+	// Without an open term the audits may have dialled an old address, while our own question finds a connection that s has made.
+	if silent := errors.Is(s.failure, rpc.ErrUnreachable) && (closed || errors.Is(asked, rpc.ErrUnreachable)); !silent {
 		r.report(findings.Finding{Kind: findings.Omission, Peer: s.member.ID, Ref: s.ref,
 			Detail: fmt.Sprintf("failed %d audits: %v", s.strikes+len(s.witnesses), s.failure)})
 	}

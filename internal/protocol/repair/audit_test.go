@@ -451,3 +451,24 @@ func TestAnOmissionStaysOpenUntilTheMemberServesAgain(t *testing.T) {
 		peers[1].restart()
 	}
 }
+
+// After a restart of all, only the stewards can tell of new addresses. A neighbour may have connected already, but an audit dials anew.
+func TestAnAuditorWithoutAnOpenTermDoesNotBlameAMemberThatItCannotDial(t *testing.T) {
+	for _, closed := range []bool{false, true} {
+		w, peers := newWorld(t)
+		w.fill("block", 3, 100, peers...)
+		for _, p := range peers {
+			p.closed = closed
+		}
+		peers[0].lie = func(request wire.Message) wire.Message {
+			if _, ok := request.(*wire.Query); ok {
+				return stall
+			}
+			return nil
+		}
+		w.run(5*time.Minute, audit)
+		if list := found(findings.Omission, peers...); (len(list) == 0) != closed || !slices.Contains(w.accused, peers[0].id) {
+			t.Errorf("the term is closed: %v; omissions %v, and %d accusations", closed, list, len(w.accused))
+		}
+	}
+}
