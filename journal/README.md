@@ -96,6 +96,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [faults-3](bugs/faults-3.md): Reads on real lines take longer than 200 ms at p99
 - [archive-600](bugs/archive-600.md): `wget -c` joins two versions of a file behind a caching proxy
 - [archive-601](bugs/archive-601.md): With `--reject`, `wget` skips files of a broken listing behind a caching proxy
+- [stewards-660](bugs/stewards-660.md): Stewards that remember votes which nobody holds any more stop the ledger
 - [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
 - [stewards-561](bugs/stewards-561.md): A lying steward can keep three seconds of its line on each other steward's disk
 - [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
@@ -271,3 +272,4 @@ These were fixed after `df229703`:
 - [archive-643](bugs/archive-643.md): After `key` or a failed `register`, a home that was not mounted read as empty
 - [store-626](bugs/store-626.md): With three slow disks in a cohort, writes failed while `status` mostly said `ok`
 - [repair-541](bugs/repair-541.md): A peer that had moved was blamed for an omission while the stewards were stuck
+- [stewards-661](bugs/stewards-661.md): After a power cut, one steward with an unreadable file stopped the ledger

@@ -10,10 +10,11 @@ import (
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
+const unreadable = "/proc/self/mem" // a read at its start gives EIO
+
 func TestAPassingIOErrorAtAllStewardsCostsNoLedger(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	const unreadable = "/proc/self/mem" // a read at its start gives EIO
 	must := func(errs ...error) {
 		if err := errors.Join(errs...); err != nil {
 			t.Fatal(err)
@@ -38,5 +39,25 @@ func TestAPassingIOErrorAtAllStewardsCostsNoLedger(t *testing.T) {
 	}
 	if q.sync(0, 2*time.Minute) != nil {
 		t.Errorf("the disks work again, and no block is agreed:%v", q)
+	}
+}
+
+func TestAStewardWithAnUnreadableFileCatchesUpWhenAllStartAtOnce(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	q := settle(t)
+	for _, stop := range q.stop {
+		stop()
+	}
+	current := filepath.Join(q.engines[3].Load().Dir, "data", "state.db", "CURRENT")
+	if err := errors.Join(os.Remove(current), os.Symlink(unreadable, current)); err != nil {
+		t.Fatal(err)
+	}
+	for seat := range q.engines {
+		q.start(seat, Config{Dir: q.engines[seat].Load().Dir})
+	}
+	q.await(3, func(*Engine) bool { return true })
+	if q.sync(3, 2*time.Minute) != nil {
+		t.Errorf("three stewards are whole, and no block is agreed:%v", q)
 	}
 }

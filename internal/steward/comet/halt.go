@@ -129,8 +129,15 @@ func (e *Engine) mayBeWhole(ctx context.Context, err error) bool {
 	if failed, ok := errors.AsType[*fs.PathError](err); ok && (failed.Op == "write" || failed.Op == "sync") || tryRoom(e.Dir) != nil {
 		return true
 	}
-	reports, _ := e.poll(rpc.NewLink(ctx, e.Caller), false)
-	return e.isCold(reports)
+	reports, _ := e.poll(rpc.NewLink(ctx, e.Caller), true)
+	holders := 0
+	for _, r := range reports {
+		// After a cold start the others vote only once this steward answers, so a commit must do.
+		if r.Voting || e.shownBy(r) > 0 {
+			holders++
+		}
+	}
+	return holders <= e.Verifier.Council().Faults()
 }
 
 // DiskFull reports whether err comes of a full disk. CometBFT passes most errors on as text.

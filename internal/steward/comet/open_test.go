@@ -1,9 +1,12 @@
 package comet
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
@@ -36,5 +39,35 @@ func TestALiarAddsOnlyOneRationToAFileOfTheLog(t *testing.T) {
 	}
 	if logged > rationBytes {
 		t.Errorf("between two checks of the log, it has added %d MiB", logged>>20)
+	}
+}
+
+// Two stewards have precommitted and a third has prevoted. All three lose their logs, and the fourth never saw those votes.
+func TestTheLedgerGoesOnAfterVotesThatNobodyHoldsAnyMore(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-660", "all four stewards have the ledger, and agree on no block") {
+		return
+	}
+	q := settle(t)
+	for _, stop := range q.stop {
+		stop()
+	}
+	next := q.engines[0].Load().Height() + 1
+	for seat, kind := range []cmtproto.SignedMsgType{cmtproto.PrecommitType, cmtproto.PrecommitType, cmtproto.PrevoteType} {
+		c := q.engines[seat].Load().Config
+		signer, err := loadSigner(c)
+		if err == nil {
+			vote := signedVote(q.net, seat, kind, next, 0).ToProto()
+			err = errors.Join(signer.SignVote(chainID(q.net.Genesis), vote), os.Truncate(c.settings().Consensus.WalFile(), 0))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for seat := range q.engines {
+		q.start(seat, Config{Dir: q.engines[seat].Load().Dir})
+	}
+	if q.sync(3, 30*time.Second) != nil {
+		t.Errorf("all four stewards have the ledger, and agree on no block:%v", q)
 	}
 }
