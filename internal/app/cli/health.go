@@ -19,7 +19,7 @@ func (*findingsCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
-		warnOfGaps(found.Coverage)
+		warnOfGaps(found)
 		if len(found.List) == 0 {
 			return g.print(found.List, "no findings at %d peers", found.Asked-found.Unanswered)
 		}
@@ -112,7 +112,10 @@ func also(n int, what string) string {
 	return fmt.Sprintf(", %d %s", n, what)
 }
 
-func warnOfGaps(c survey.Coverage) {
+func warnOfGaps(c *survey.Findings) {
+	if c.Partial {
+		warn("the time ran out, so this is only what %d known peers say, and findings may be missing; give a longer --timeout", c.Asked-c.Unanswered)
+	}
 	if !c.Ledger {
 		warn("the stewards are out of reach, so this is only what the peers in sight say")
 	}

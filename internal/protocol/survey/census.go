@@ -27,6 +27,8 @@ type roll struct {
 	remembered []*quorum.Route
 	// part has the cohorts that stand for all, if only some are asked.
 	part sample
+	// standIn says that these are only the few peers whom a stalled roll call has asked.
+	standIn bool
 }
 
 // A respondent is one peer in a census. It is neither silent nor heard until its question has ended.

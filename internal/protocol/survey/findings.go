@@ -99,6 +99,8 @@ type wording struct {
 type Findings struct {
 	List []Finding
 	Coverage
+	// Partial says that the time ran out when only a few known peers had answered. The counts are of those alone.
+	Partial bool
 }
 
 // Findings gathers every peer's findings, and the ledger's. It fails only if nobody answers.
@@ -113,6 +115,7 @@ func (s Surveyor) findings(link rpc.Link, l *ledger, r roll) (*Findings, error) 
 	}
 	c.run(c.idle)
 	found := s.conclude(c, l, l.waits(link, s.Verifier.Genesis(), s.Verifier.Council()))
+	found.Partial = r.standIn
 	if err := found.check(); err != nil && c.findings.parted == 0 {
 		return nil, err
 	}
@@ -137,7 +140,7 @@ func (s Surveyor) conclude(c *census, l *ledger, waits map[proof.Key]*wire.Waiti
 		into.Count, into.Ledger, into.Resolved = into.Count+1, true, false // the stewards' own signatures say so
 		into.describe(proof.Ref{}, findings.TwoEpochs(pair).Detail, max(pair[0].Time, pair[1].Time).Std())
 	}
-	return &Findings{m.list(), c.coverage(l, func(r *respondent) bool { return r.reported })}
+	return &Findings{List: m.list(), Coverage: c.coverage(l, func(r *respondent) bool { return r.reported })}
 }
 
 func (c Coverage) check() error {

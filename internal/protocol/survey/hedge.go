@@ -75,7 +75,7 @@ func (h *hedgedLink) Next(until time.Time) (rpc.Answer, bool) {
 func (h *hedgedLink) hedge() {
 	routes, _, _ := h.surveyor.charters(h.Link, 0)
 	routes = routes[:min(len(routes), sourceCohorts)]
-	h.roll = roll{peers: members(routes, h.surveyor.Verifier.Genesis().Seeds), seats: sample(routes).seating()}
+	h.roll = roll{peers: members(routes, h.surveyor.Verifier.Genesis().Seeds), seats: sample(routes).seating(), standIn: true}
 	h.done, h.open, h.answers = true, make(map[topic]bool), make(map[topic]rpc.Answer)
 	for _, peer := range h.roll.peers {
 		for _, request := range []wire.Message{new(wire.AskStatus), new(wire.ListFindings)} {

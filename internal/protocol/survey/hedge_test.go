@@ -31,3 +31,18 @@ func TestSilentStewardsLeaveTimeToAskThePeers(t *testing.T) {
 		}
 	}
 }
+
+func TestFindingsSaysWhenAFewKnownPeersStandInForAll(t *testing.T) {
+	for limit, partial := range map[time.Duration]bool{time.Minute: false, time.Second: true} {
+		w := newScarce()
+		link := rpctest.NewLink(w.Now.Std(), limit, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			if w.Genesis.Stewards.Seat(to.ID) >= 0 {
+				return nil, rpctest.Never
+			}
+			return w.truth(to.ID, request), time.Millisecond
+		})
+		if found, err := w.Findings(link); err != nil || found.Partial != partial {
+			t.Errorf("within %v: %+v, %v", limit, found, err)
+		}
+	}
+}
