@@ -274,3 +274,4 @@ These were fixed after `df229703`:
 - [repair-541](bugs/repair-541.md): A peer that had moved was blamed for an omission while the stewards were stuck
 - [stewards-661](bugs/stewards-661.md): After a power cut, one steward with an unreadable file stopped the ledger
 - [verdict-662](bugs/verdict-662.md): With a short `--timeout`, `findings` passed off a few peers as the whole network
+- [reads-627](bugs/reads-627.md): A read that raced a put over a tombstone was refused at once

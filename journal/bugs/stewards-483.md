@@ -10,6 +10,7 @@ Status: open. Listed as `K22`.
 
 **Fix.** None can exist while P74 holds. In one run the clocks are right, an invitation expires, and three clocks are set back a day. In the other all clocks but the inviter's have been a day ahead from the start. The same invitation then has a day left when the stewards refuse it, and three clocks are put right.
 Every steward reads the same clocks and gets the same messages in both, so running time does not tell them apart either. P72 has the invitation refused in the first, and P74 has it admit in the second. To go by the latest time ever shown would refuse every invitation with an expiry for as long as the clocks were once ahead, which can be years.
+An independent review found that this holds, but named a partial cure that has not been tried: to remember the invitations that have been refused as expired.
 
 **Cost.** None.
 

@@ -14,6 +14,7 @@ Only the index told the two apart. Without it, either log has a proof with no by
 
 The other members can tell only if more than f of them kept their indexes, since they have no order to show, and fewer could be lying. If they have not, the same argument holds for the whole cohort.
 Where they have, a peer could take their word. [store-130](store-130.md) built that for `move`, and it was deleted again. It was not tried for peers: it would be the only way in which a peer drops a proof for good without the owner's order.
+An independent review found that this holds within the store, and that the cure by the cohort is declined, not impossible.
 
 **Cost.** None.
 

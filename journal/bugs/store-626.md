@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A disk was slow only during a call that had taken 5 s, and sound again as soon as that ended.
 
-**Fix.** It is also slow while two or more long calls have taken over 5 of the last 32 seconds.
+**Fix.** It is also slow while two or more long calls have taken over 5 of the last 32 seconds. An independent test found that this hid failed reads from `findings`, so slowness no longer hides a fault.
 
 **Cost.** The verdict can take half a minute to be `ok` again. Slow members still keep their seats, since moving seats would load a busy disk further, so three of them stop a cohort's writes until their operators act.
 

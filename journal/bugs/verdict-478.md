@@ -14,6 +14,7 @@ The second L is later by one read, which takes milliseconds near a holder. An ho
 A fix needs each member to keep bytes of its own that it cannot quickly make from the others'. That is another format for every store, and repair from any one holder would have to pay for that slow step. It was not tried. A borrower never hides a loss, since it needs somebody to borrow from.
 
 The missed holder has a fix that was weighed and not taken: to ask each silent member again for every chunk that nobody else shows. A dead member would then cost 3 s for each lost chunk and each unused name, and one that returns just after its question would still be missed. Such a file is `unknown`, with that member named, and never `lost`.
+An independent review found that this holds for the borrower, and that one last question to each silent member would miss fewer holders.
 
 **Cost.** None.
 

@@ -267,7 +267,7 @@ func (n *Network) Home() string              { return HomeOf(n.Dir) }
 func (n *Network) GenesisPath() string       { return home.GenesisPath(n.Dir) }
 func (n *Network) ManifestPath() string      { return filepath.Join(n.Dir, manifestName) }
 func (n *Network) LogPath(node *Node) string { return filepath.Join(n.Dir, "logs", node.Name+".log") }
-func (n *Network) layoutPath() string        { return filepath.Join(n.Dir, "layout.json") }
+func (n *Network) layoutPath() string        { return home.LayoutPath(n.Dir) }
 func (n *Network) saveLayout() error         { return writeJSON(n.layoutPath(), n.Nodes) }
 
 // HomeOf returns the client's home of the network in dir.

@@ -142,3 +142,12 @@ func TestACopyDoesNotRunBesideASuspendedNode(t *testing.T) {
 		t.Errorf("got %v, want ErrTwin", err)
 	}
 }
+
+func TestTheNetworksOwnFilesAreSparedLikeAHomes(t *testing.T) {
+	n := open(t, t.TempDir())
+	for _, path := range []string{n.GenesisPath(), n.layoutPath()} {
+		if home.OwnName(path, home.IsHome) == "" {
+			t.Errorf("a restore may replace %s", path)
+		}
+	}
+}

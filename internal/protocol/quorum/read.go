@@ -110,7 +110,8 @@ const tombstonePatience = 2 * time.Second
 
 // isUnconfirmedTombstone reports whether a reading is of no use to its caller for now: there are no bytes to return, and "absent" has to be confirmed.
 func (r *read) isUnconfirmedTombstone(reading Reading) bool {
-	return reading.Proof().Proposal.Deleted && r.Revision.IsZero() && !r.AnyHolder && !r.confirmed()
+	overtaken := r.tally.Best().Revision().After(reading.Revision())
+	return reading.Proof().Proposal.Deleted && r.Revision.IsZero() && !r.AnyHolder && (!r.confirmed() || overtaken)
 }
 
 // A read schedules the questions of one Read. It gives the answers to its tally, which alone decides the result.

@@ -137,15 +137,20 @@ func Identity(dir string) (proof.Secret, error) {
 			return proof.Secret{}, damaged(path, fs.ErrNotExist, remedy)
 		}
 	}
-	isNew := IsNew(dir)
-	file, err := readOrCreate(path, func() []byte { return keyFile(proof.NewSecret()) })
+	isNew, made := IsNew(dir), proof.NewSecret()
+	if isNew { // first, so that a failure leaves no key without its mark
+		if err := markVisitor(dir, made.Key()); err != nil {
+			return proof.Secret{}, err
+		}
+	}
+	file, err := readOrCreate(path, func() []byte { return keyFile(made) })
 	if err != nil {
 		return proof.Secret{}, err
 	}
 	secret, err := parseKeyFile(file)
 	if err != nil {
 		return proof.Secret{}, damaged(path, err, "restore it from a backup")
-	} else if isNew {
+	} else if isNew { // another process may have come first, or marked a key that it did not get to keep
 		err = markVisitor(dir, secret.Key())
 	}
 	return secret, err

@@ -9,19 +9,25 @@ import (
 )
 
 // ownNames matches what any role keeps in a home, and the files that it keeps beside those.
-var ownNames = regexp.MustCompile(`(?i)^(identity\.key|(genesis|limits|reach)\.json|gateway\.token|routes(\.pass|\.no-udp)?|floors(\.until-.*)?|has-floors|grants|` +
+var ownNames = regexp.MustCompile(`(?i)^(identity\.key|(genesis|layout|limits|reach)\.json|gateway\.token|routes(\.pass|\.no-udp)?|floors(\.until-.*)?|has-floors|grants|` +
 	`witnessed|unused|inviter|visitor|lock|directory|store(\.id|\.mark(\.checked)?|\.former)?|findings|leaving|left|spare(\.leaving)?|unaccounted|epochs|annals|marks(\.log)?|consensus)$`)
 
 // Keeps reports whether a file or folder of this name in a home is the home's own, and not the user's.
 // Disks such as exFAT ignore case, and dots and spaces at the end of a name.
 func Keeps(name string) bool { return ownNames.MatchString(strings.TrimRight(name, ". ")) }
 
+// LayoutPath is where a local network lists its nodes.
+func LayoutPath(dir string) string { return filepath.Join(dir, "layout.json") }
+
 // IsHome reports whether a folder has a home's key, or one that cannot be read.
 // Other programs have files of that name too, so one that holds no key counts only beside a genesis.
+// The folder of a local network counts too: it has a genesis and a layout, and no key.
 func IsHome(dir string) bool {
+	hasGenesis := func() bool { _, err := Genesis(dir); return err == nil }
 	if info, err := os.Stat(IdentityPath(dir)); err != nil || !info.Mode().IsRegular() {
-		return false
-	} else if _, err := Genesis(dir); err == nil {
+		_, err := os.Stat(LayoutPath(dir))
+		return err == nil && hasGenesis()
+	} else if hasGenesis() {
 		return true
 	}
 	f, err := os.Open(IdentityPath(dir))

@@ -50,6 +50,12 @@ func (s *Store) Health() Health {
 		return Unreadable
 	case waited >= slowTicks, longCalls > 1 && theirTicks > slowTicks: // a write takes two syncs
 		return Slow
+	}
+	return s.lesserFault()
+}
+
+func (s *Store) lesserFault() Health {
+	switch {
 	case s.unwritable.Load():
 		return Unwritable
 	case s.failed.any():
@@ -60,10 +66,15 @@ func (s *Store) Health() Health {
 
 // Watch is the clock by which the disk is timed. Call it a second after it last returned, from a goroutine that never waits for the disk.
 // Time in which the process is paused or starved then counts for little.
-// It returns the store's health, which is at least Flawed if a read has failed since the last call.
+// It returns the store's gravest fault, which is at least Flawed if a read has failed since the last call.
 func (s *Store) Watch() Health {
-	if s.calls.tick(); s.failed.news.Swap(false) {
-		return max(s.Health(), Flawed)
+	s.calls.tick()
+	health := s.Health()
+	if health == Slow { // which is no fault, and must hide none
+		health = s.lesserFault()
 	}
-	return s.Health()
+	if s.failed.news.Swap(false) {
+		return max(health, Flawed)
+	}
+	return health
 }

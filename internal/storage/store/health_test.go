@@ -55,6 +55,18 @@ func TestADiskWhoseCallsAreAllLongIsSlowBetweenThemToo(t *testing.T) {
 	}
 }
 
+func TestASlowDiskIsStillReportedForAFailedRead(t *testing.T) {
+	r, c := inMemory(t, store.Options{}), newWorld().commit("atlas", 1, 100)
+	check(r.write(c))
+	r.disk.FailReads(func(string, int64, int) error { watch(r, 8); return nil })
+	r.mustHave(c)
+	r.mustHave(c)
+	r.disk.FailReads(func(string, int64, int) error { return syscall.EIO })
+	wantError(t, errorOf(r.Bytes(c.Ref())), store.ErrUnreadable)
+	equal(t, "what the watcher is told", r.Watch(), store.Flawed)
+	equal(t, "the health", r.Health(), store.Slow)
+}
+
 func TestADiskThatReadsNothingIsOutOfServiceUntilItReadsAgain(t *testing.T) {
 	for _, syncs := range []error{nil, syscall.EIO} {
 		r, c := inMemory(t, store.Options{}), newWorld().commit("atlas", 1, 100)
