@@ -88,6 +88,9 @@ func (p *Peer) watchHealth(ctx context.Context) {
 			return
 		}
 		health := p.store.Watch()
+		if health == store.Slow { // that is no fault
+			continue
+		}
 		if health > was || health == store.Unwritable && was != health {
 			p.reportDisk(health.String())
 		}

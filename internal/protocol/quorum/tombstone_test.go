@@ -12,7 +12,7 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
-// A put over a tombstone has brought its proof, but not its bytes, to some members when the read begins, and is saved a moment later.
+// A put over a tombstone has brought its proof, but not its bytes, to one member when the read begins, and is saved a moment later.
 func TestAReadThatMeetsAPutOverATombstoneAsksAgain(t *testing.T) {
 	net := prooftest.New(5, 7)
 	cohort, data := net.Seat(proof.Prefix{}), []byte("second edition")
@@ -27,7 +27,7 @@ func TestAReadThatMeetsAPutOverATombstoneAsksAgain(t *testing.T) {
 		shown, held := wire.Copy{Proof: *tombstone}, true
 		if link.Now().Sub(net.Now.Std()) > 150*time.Millisecond {
 			shown = wire.Copy{Proof: *put, Bytes: data}
-		} else if cohort.Charter.Seat(to.ID) < 4 {
+		} else if cohort.Charter.Seat(to.ID) == 0 {
 			shown, held = wire.Copy{Proof: *put}, false
 		}
 		if rpc.Is[*wire.Fetch](request) {

@@ -66,12 +66,12 @@ func (s *Store) lesserFault() Health {
 
 // Watch is the clock by which the disk is timed. Call it a second after it last returned, from a goroutine that never waits for the disk.
 // Time in which the process is paused or starved then counts for little.
-// It returns the store's gravest fault, which is at least Flawed if a read has failed since the last call.
+// It returns the store's gravest fault, or else its health. That is at least Flawed if a read has failed since the last call.
 func (s *Store) Watch() Health {
 	s.calls.tick()
 	health := s.Health()
-	if health == Slow { // which is no fault, and must hide none
-		health = s.lesserFault()
+	if fault := s.lesserFault(); health == Slow && fault != Sound { // slowness is no fault, and must hide none
+		health = fault
 	}
 	if s.failed.news.Swap(false) {
 		return max(health, Flawed)
