@@ -15,6 +15,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
@@ -877,6 +878,32 @@ func TestAMoveDoesNotCountACopyWhoseBytesTheNewNetworkHasLost(t *testing.T) {
 			r.require(errors.Is(err, client.ErrRefused), "the move cannot write the draft again, and gives %v", err)
 		}
 	}
+}
+
+// The newest revision cannot be written again, as at a quota that has room for only one.
+func TestAMoveThatMendsALostCopyNeverEndsOnIt(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "archive-628", "the block is rolled back") {
+		return
+	}
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("draft", "final")
+	_, err := r.move(mishap{})
+	r.require(err == nil, "move: %v", err)
+	log, _ := r.log(r.atNext)
+	var drops atomic.Pointer[func(wire.Message) bool]
+	drops.Store(new(func(request wire.Message) bool {
+		propose, ok := request.(*wire.Propose)
+		return ok && string(propose.Bytes) == "final"
+	}))
+	to, err := client.Dial(client.Config{Genesis: r.next.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
+		return rot{censor{c, &drops}, func(revision proof.Revision) bool { return revision == log[0].Revision }}
+	}})
+	r.next.Must(err)
+	defer to.Close()
+	_, err = to.Client(r.next.Owner, nil).Move(t.Context(), r.from, r.history())
+	_, now := r.log(r.atNext)
+	r.require(now[len(now)-1] == "final", "the block is rolled back: the move gives %v, and leaves %q", err, now)
 }
 
 func TestAMoveDoesNotTakeSilenceForALostCopy(t *testing.T) {

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** [outside-330](outside-330.md) went by the founders' keys, so the others were told to go on without the wrong one.
 
-**Fix.** `up` takes each steward's key from the changes of council that any steward's folder has.
+**Fix.** `up` takes each steward's key from the changes of council that any steward's folder has, and keeps it in `layout.json`.
 
 **Cost.** None.
 

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** If they do not say, a block that the peers list shows it too.
 
-**Cost.** The first such command waits for the stewards, and then asks every cohort.
+**Cost.** The first such command waits for the stewards, and then asks every cohort. If all the blocks are deleted, it still exits with 4 unless it has `--collection`.
 
 **Test.** `TestAnEarlyBackupOfAHomeReadsWhileTheStewardsAreDown` in `cmd/lanternpost`.

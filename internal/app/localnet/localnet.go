@@ -54,6 +54,8 @@ type Node struct {
 	Dir     string   `json:"-"`
 	Argv    []string `json:"-"` // of its latest start
 	Process *Process `json:"-"` // likewise; nil before the first
+
+	Successor proof.Key `json:"successor,omitzero"` // who has taken a steward's seat; it is kept since the address can change
 }
 
 func (node *Node) contact() (proof.Contact, error) {

@@ -1,6 +1,8 @@
 package localnet
 
 import (
+	"cmp"
+
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -19,15 +21,14 @@ func (n *Network) findLostStewards() {
 		}
 	}
 	for _, node := range n.All(Steward) {
-		id := node.ID
 		for _, change := range changes {
 			for _, seated := range change.Stewards {
 				if seated.Consensus == node.Consensus {
-					id = seated.ID
+					node.Successor = seated.ID
 				}
 			}
 		}
-		if node.hasLostKey(id) {
+		if id := cmp.Or(node.Successor, node.ID); node.hasLostKey(id) {
 			n.LostStewards = append(n.LostStewards, LostSteward{node.Name, id})
 		}
 	}

@@ -1,6 +1,7 @@
 package localnet
 
 import (
+	"net"
 	"os"
 	"slices"
 	"testing"
@@ -32,6 +33,9 @@ func TestAStewardThatWasReplacedIsMissedUnderItsNewKey(t *testing.T) {
 	genesis.Successions = []proof.Succession{change}
 	must(home.SetGenesis(stewards[1].Dir, &genesis))
 
+	squatter, err := net.Listen("tcp", stewards[0].Consensus)
+	must(err)
+	defer squatter.Close()
 	n = open(t, n.Dir)
 	if n.Close(); len(n.LostStewards) > 0 {
 		t.Errorf("%s is missed, though it has been replaced", n.LostStewards[0].Name)
