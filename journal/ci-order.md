@@ -1,8 +1,8 @@
 # The order of CI's jobs
 
 **What ships.** `.ci/run` has one list of jobs, each with a number of cores that it gets to itself. Whenever cores are free, the first jobs that fit start.
-A package that starts networks has a job of its own, and runs at most one test for each core. The five jobs that judge the pace of real packets run first, with nothing beside them.
-Each job's heading says when it began, how long it took and how much processor time it used. No test is ever run again.
+A package that starts networks has a job of its own, and runs at most one test for each core. One that goes by the clock should get about twice the cores that it keeps busy. The five jobs that judge the pace of real packets, and one test with a tight limit, run first, with nothing beside them.
+Each job's heading says when it began, how long it took and how much processor time it used. Its last line says for how long its cores were full, and how much of their time the host kept. The gist of each failure is repeated at the end. No test is ever run again.
 
 ## The problem
 
@@ -37,3 +37,21 @@ The two tests that were replaced each passed 20 runs of 20, with four networks a
 
 With the machine to itself, `b5d15bdd` took 31 minutes, and failed only by [outside-404](bugs/outside-404.md). For five minutes the host took up to a third of the processors' time, and the load average passed 400, so the bound on the work is still loose.
 An earlier run shared its cores with other work. Two runs on real packets were void there, and four more tests failed that passed in the later run. It also found [a true fault](bugs/verdict-385.md).
+
+## A third refusal
+
+CI then refused `7d355f82`, on a host that took 42 minutes for those 31. Three tests failed, and only the first one's message was kept.
+
+| test | cause | before | after |
+|---|---|---|---|
+| reads at home | It keeps 3.0 to 3.3 of its four cores busy here, so a slower host fills them. CI's delay line was 397 ms late at p99. It now has eight. | 15 ms late on four cores, beside other work | under 3 ms on eight, with another seed |
+| old proofs after a steward is added | probably [stewards-540](bugs/stewards-540.md) | 2 of 63 runs failed | 0 of 123 |
+| two short absences | [outside-521](bugs/outside-521.md) or [archive-520](bugs/archive-520.md) | 2 of 7 starved runs failed | 0 of 25 |
+
+Our wrong guess was that cores of its own were enough for a job. It needs spare ones too. The check from outside had 14 for twelve networks, a compiler and nine scenarios that start together, and is now five jobs.
+The same hunt found [repair-541](bugs/repair-541.md), once in about 140 runs.
+
+## What is left
+
+A disk that takes a second over each sync stops every network on it from agreeing on blocks. In two such spells, three runs failed: the test of an added steward twice, and `TestASecondHistoryStopsWhenAPeerShowsTheLaterCouncil` once.
+In one of them the newcomer went on restarting consensus for a minute, which was not traced. Nor was one failure of `TestVerdictAndErrorsTellTheTruthAsNodesDie`, which then passed 20 times of 20.
