@@ -82,7 +82,7 @@ func (c *Client) Move(ctx context.Context, from *Network, history []*Remnant) (w
 }
 
 // MoveWith writes one block of another network's [Salvage] to this client's collection, under the same name and with
-// its revisions in the same order. It returns how many it wrote, and leaves out those that an earlier move did, if it can read them back.
+// its revisions in the same order. It returns how many it wrote, and leaves out those that an earlier move did. It gives back any bytes of those that have been lost.
 // It succeeds only if every revision that may have been saved is there, and the newest of them came last.
 //
 // A block that has been given other content meanwhile is left with that content, and ErrConflict. A revision whose bytes nobody
@@ -192,7 +192,6 @@ type move struct {
 
 	history   []*Remnant
 	moved     []proof.Revision // where each of those is in the new network, or zero
-	lost      map[int]bool     // which of them the new network no longer keeps the bytes of
 	sum       tally            // of those, and of the ones that have been moved and pruned
 	top       int              // the last of them that is there, or -1
 	topMarked int              // the last of them that is there by more than its content, or -1
@@ -247,7 +246,7 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	}
 	m.ownBuried = m.own != nil && !isOrder(m.own) && !sameContent(m.own.Proof, log[0].Proof)
 	foreign = foreign || m.own != nil && m.unsure()
-	if err := m.readBack(ctx, !foreign && !untraced); err != nil {
+	if err := m.readBack(ctx); err != nil {
 		return false, err
 	}
 	// Equal content does not show that the newest was there before the owner went on: it may have been an earlier revision's.
@@ -279,47 +278,6 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	}
 	m.buried = err == nil && !newest.Kept
 	return false, err
-}
-
-var errCopyLost = fmt.Errorf("%w: this network cannot show that it keeps the bytes of a revision that was moved", ErrRefused)
-
-// readBack reads what earlier moves have written, since a proof in the log may have outlived its bytes.
-// A copy that is not kept is owed again if the move may write the block, and is an error otherwise.
-func (m *move) readBack(ctx context.Context, mayWrite bool) (lost error) {
-	m.lost = make(map[int]bool)
-	for i, r := range m.history {
-		if m.moved[i].IsZero() || r.Unsaved || r.Proof().Proposal.Size == 0 {
-			continue
-		}
-		var err error
-		if m.lost[i], err = m.isLost(ctx, m.moved[i]); err != nil {
-			return fmt.Errorf("read back revision %v: %w", m.moved[i], err)
-		} else if m.lost[i] && !mayWrite {
-			lost = errors.Join(lost, fmt.Errorf("%w: it is revision %v here, and the block has been changed since; "+
-				"get revision %v from the old network, and put it again", errCopyLost, m.moved[i], r.Revision()))
-		}
-	}
-	return lost
-}
-
-// isLost reports whether the new network has lost the bytes of a revision. That takes its cohort's word, which a failed read is not.
-func (m *move) isLost(ctx context.Context, revision proof.Revision) (bool, error) {
-	get := func(noBytes bool) (*Block, error) {
-		ctx, cancel := WithTimeout(ctx, m.Timeout)
-		defer cancel()
-		return m.to.Get(ctx, m.name, GetOptions{Revision: revision, NoBytes: noBytes})
-	}
-	b, unread := get(false)
-	if errors.Is(unread, ErrRefused) {
-		b, _ = get(true)
-	}
-	switch {
-	case b != nil && !b.Kept && !b.Unsure:
-		return true, nil
-	case unread == nil && !b.Kept:
-		return false, errCopyLost
-	}
-	return false, unread
 }
 
 // logHere lists the block in the new network, and notes whether it has a gap there.
@@ -387,10 +345,7 @@ func (m *move) skipPruned(log []*Block) bool {
 }
 
 // owes reports whether the i'th revision may have been saved, and has yet to be moved.
-func (m *move) owes(i int) bool { return m.lacks(i) && !m.history[i].Unsaved }
-
-// lacks reports whether the new network has no whole copy of the i'th revision.
-func (m *move) lacks(i int) bool { return m.moved[i].IsZero() || m.lost[i] }
+func (m *move) owes(i int) bool { return m.moved[i].IsZero() && !m.history[i].Unsaved }
 
 // noteCopy takes the next revision of the new network's log, which a move has written.
 func (m *move) noteCopy(b oldCopy) {
@@ -461,7 +416,7 @@ func (m *move) comesLate(i int) bool { return i < m.top || m.isBelowUnlisted(i) 
 // run writes the revisions that are lacking, and sees to it that the block ends on the newest that could be had.
 func (m *move) run(ctx context.Context) (missing error) {
 	for i := range m.history {
-		if !m.lacks(i) {
+		if !m.moved[i].IsZero() {
 			continue
 		}
 		if m.unsure() && m.comesLate(i) {

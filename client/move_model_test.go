@@ -15,7 +15,6 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/protocol/survey"
@@ -833,15 +832,21 @@ func TestTheOwnersPutIsPutBackThoughTheNewCohortOnceHadAGap(t *testing.T) {
 	r.require(mended && now[len(now)-1] == "good", "the block has %q, and the error is %v", now, err)
 }
 
-// A rot makes every member answer as one that has lost the bytes of some revisions.
+// A rot makes every member answer as one that has lost the bytes of a revision, until it is sent them again.
 type rot struct {
 	rpc.Caller
-	lost func(proof.Revision) bool
+	lost    proof.Revision
+	forever bool
+	mended  *sync.Map // by member
 }
 
 func (r rot) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if m, ok := request.(*wire.Publish); ok && !r.forever && m.Proof.Proposal.Revision == r.lost && m.Proof.Proposal.CheckContent(m.Bytes) == nil {
+		r.mended.Store(to.ID, true)
+	}
 	r.Caller.Go(to, request, timeout, func(reply wire.Message, err error) {
-		if head, ok := reply.(*wire.Head); ok && r.lost(head.Revision) {
+		_, mended := r.mended.Load(to.ID)
+		if head, ok := reply.(*wire.Head); ok && head.Revision == r.lost && !mended {
 			if head.Held = false; head.Copy != nil {
 				head.Copy.Bytes = nil
 			}
@@ -853,57 +858,30 @@ func (r rot) Go(to proof.Contact, request wire.Message, timeout time.Duration, d
 func TestAMoveDoesNotCountACopyWhoseBytesTheNewNetworkHasLost(t *testing.T) {
 	slow.Test(t)
 	n := startTwoNetworks(t)
-	for _, newest := range []string{"final", "the owner's"} {
+	for _, c := range []struct{ ownerWrites, forever bool }{{false, false}, {true, false}, {false, true}} {
 		r := n.newRemoval(t)
 		r.writeOld("draft", "final")
 		_, err := r.move(mishap{})
 		r.require(err == nil, "move: %v", err)
-		if newest != "final" {
-			r.writeOwn(newest)
+		if c.ownerWrites {
+			r.writeOwn("the owner's")
 		}
 		log, before := r.log(r.atNext)
-		lost := func(revision proof.Revision) bool {
-			i := slices.IndexFunc(log, func(b *client.Block) bool { return b.Revision == revision })
-			return i >= 0 && before[i] == "draft"
-		}
-		to, err := client.Dial(client.Config{Genesis: r.next.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return rot{c, lost} }})
+		var mended sync.Map
+		to, err := client.Dial(client.Config{Genesis: r.next.Genesis, WrapCaller: func(real rpc.Caller) rpc.Caller { return rot{real, log[0].Revision, c.forever, &mended} }})
 		r.next.Must(err)
-		_, err = to.Client(r.next.Owner, nil).Move(t.Context(), r.from, r.history())
-		to.Close()
+		owner := to.Client(r.next.Owner, nil)
+		_, err = owner.Move(t.Context(), r.from, r.history())
 		_, now := r.log(r.atNext)
-		r.require(now[len(now)-1] == newest, "the new network has %q", now)
-		if newest == "final" {
-			r.require(err == nil && slices.Contains(now[len(before):], "draft"), "the move gives %v, and leaves %q", err, now)
+		r.require(slices.Equal(now, before), "the move has made new revisions, of which an old one could have stayed on top: %q", now)
+		if c.forever {
+			r.require(errors.Is(err, client.ErrRefused), "the draft stays lost, and the move gives %v", err)
 		} else {
-			r.require(errors.Is(err, client.ErrRefused), "the move cannot write the draft again, and gives %v", err)
+			draft, unread := owner.Get(t.Context(), log[0].Proof.Proposal.Name, client.GetOptions{Revision: log[0].Revision})
+			r.require(err == nil && draft != nil && string(draft.Data) == "draft", "the move gives %v, and a read of the draft %v", err, unread)
 		}
+		to.Close()
 	}
-}
-
-// The newest revision cannot be written again, as at a quota that has room for only one.
-func TestAMoveThatMendsALostCopyNeverEndsOnIt(t *testing.T) {
-	slow.Test(t)
-	if knownbug.OpenTimed(t, "archive-628", "the block is rolled back") {
-		return
-	}
-	r := startTwoNetworks(t).newRemoval(t)
-	r.writeOld("draft", "final")
-	_, err := r.move(mishap{})
-	r.require(err == nil, "move: %v", err)
-	log, _ := r.log(r.atNext)
-	var drops atomic.Pointer[func(wire.Message) bool]
-	drops.Store(new(func(request wire.Message) bool {
-		propose, ok := request.(*wire.Propose)
-		return ok && string(propose.Bytes) == "final"
-	}))
-	to, err := client.Dial(client.Config{Genesis: r.next.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
-		return rot{censor{c, &drops}, func(revision proof.Revision) bool { return revision == log[0].Revision }}
-	}})
-	r.next.Must(err)
-	defer to.Close()
-	_, err = to.Client(r.next.Owner, nil).Move(t.Context(), r.from, r.history())
-	_, now := r.log(r.atNext)
-	r.require(now[len(now)-1] == "final", "the block is rolled back: the move gives %v, and leaves %q", err, now)
 }
 
 func TestAMoveDoesNotTakeSilenceForALostCopy(t *testing.T) {

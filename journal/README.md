@@ -58,7 +58,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
 - [archive-625](bugs/archive-625.md): `add` saves an unmounted disk as a deletion unless its mount point is bare and untouched
-- [archive-628](bugs/archive-628.md): A `move` that mends a lost copy can leave the block on that old revision
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
@@ -276,3 +275,4 @@ These were fixed after `df229703`:
 - [stewards-661](bugs/stewards-661.md): After a power cut, one steward with an unreadable file stopped the ledger
 - [verdict-662](bugs/verdict-662.md): With a short `--timeout`, `findings` passed off a few peers as the whole network
 - [reads-627](bugs/reads-627.md): A read that raced a put over a tombstone was refused at once
+- [archive-628](bugs/archive-628.md): A `move` that mends a lost copy can leave the block on that old revision

@@ -9,6 +9,7 @@ Status: fixed.
 **Cause.** A revision counted as moved if its proof was in the new log.
 
 **Fix.** A move reads back each copy that an earlier one made. One that is not served, or that no more than f members hold, is written again, and the newest after it. If the owner has changed the block since, the move names the revision and fails.
+[archive-628](archive-628.md) has since replaced those writes.
 
 **Cost.** A repeated move downloads all that was moved before.
 
