@@ -217,6 +217,21 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 			}
 		}
 	})
+	t.Run("wget reads its own copy of an index page", func(t *testing.T) {
+		site := texts{"posts/one/index.html": `<a href="../../z.txt">z</a>`, "z.txt": "z"}
+		n.addTree(t, site.write(t), "kept")
+		for _, flag := range []string{"-nc", "-N"} {
+			dir := t.TempDir()
+			for range 2 {
+				must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"kept", dir, "-r"), flag, "--no-if-modified-since", listingsApart)...))
+			}
+			got := readTexts(t, dir)
+			maps.DeleteFunc(got, func(name, _ string) bool { return strings.HasSuffix(name, ".listing.html") })
+			if !maps.Equal(got, site) {
+				t.Errorf("with %s the copy has %.60q", flag, got)
+			}
+		}
+	})
 	t.Run("wget saves its cookies", func(t *testing.T) { fetchWithSavedCookies(t, n, 2) })
 	t.Run("wget continues a whole index page", func(t *testing.T) {
 		n.addTree(t, texts{"posts/index.html": "posts"}.write(t), "blog")

@@ -108,6 +108,9 @@ func beginLog(path string, after int64) error {
 		return err
 	}
 	defer log.Group().Head.Close()
+	if err := readThrough(log.Group()); err != nil {
+		return err
+	}
 	rest, found, err := log.SearchForEndHeight(after, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
 	if found {
 		defer rest.Close()
@@ -123,6 +126,17 @@ func beginLog(path string, after int64) error {
 		return err
 	}
 	return replaceLogFile(path, consensus.EndHeightMessage{Height: after})
+}
+
+// readThrough fails if the disk cannot read all of a log. CometBFT's search would take that for a damaged message, and skip it for ever.
+func readThrough(log *autofile.Group) error {
+	all, err := log.NewReader(log.MinIndex())
+	if err != nil {
+		return err
+	}
+	defer all.Close()
+	_, err = io.Copy(io.Discard, all)
+	return err
 }
 
 // replaceLogFile leaves one message in a file of the log. CometBFT syncs it before it signs anything.

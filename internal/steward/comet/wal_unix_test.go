@@ -20,3 +20,13 @@ func TestAHangUpAfterALogWasClosedIsNoCrash(t *testing.T) {
 	}
 	time.Sleep(100 * time.Millisecond)
 }
+
+func TestALogThatCannotBeReadIsAnError(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "wal")
+	if err := os.Symlink("/proc/self/mem", path+".000"); err != nil { // whose first page gives EIO
+		t.Fatal(err)
+	}
+	if err := beginLog(path, 1); err == nil {
+		t.Error("the log was begun afresh")
+	}
+}
