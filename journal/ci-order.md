@@ -51,6 +51,9 @@ CI then refused `7d355f82`, on a host that took 42 minutes for those 31. Three t
 Our wrong guess was that cores of its own were enough for a job. It needs spare ones too. The check from outside had 14 for twelve networks, a compiler and nine scenarios that start together, and is now five jobs.
 The same hunt found [repair-541](bugs/repair-541.md), once in about 140 runs.
 
+`6ac3b040` then passed in 31 minutes. Of the jobs that start networks, only the storms had their cores full for over 20 s.
+On that commit, each with the cores that CI gives it and about three others beside it, the crowd passed 20 runs of 20. The tests of reads at home, repair on a household's line, `where` on slow lines, orderly restarts and dropped UDP each passed 10 of 10. The four scenarios on real packets have not been repeated.
+
 ## What is left
 
 A disk that takes a second over each sync stops every network on it from agreeing on blocks. In two such spells, three runs failed: the test of an added steward twice, and `TestASecondHistoryStopsWhenAPeerShowsTheLaterCouncil` once.
