@@ -2,6 +2,7 @@ package localnet
 
 import (
 	"cmp"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
@@ -21,24 +22,31 @@ func (n *Network) findLostStewards() {
 		}
 	}
 	for _, node := range n.All(Steward) {
+		key, known := node.key()
 		for _, change := range changes {
-			for _, seated := range change.Stewards {
-				if seated.Consensus == node.Consensus {
-					node.Successor = seated.ID
-				}
+			// The key comes first, since an earlier release may have moved the port without noting the successor.
+			seat := change.Stewards.Seat(key)
+			if seat < 0 || key != node.ID && n.Genesis.Stewards.Seat(key) >= 0 { // another founder's key is only a copy
+				seat = slices.IndexFunc(change.Stewards, func(s proof.Steward) bool { return s.Consensus == node.Consensus })
+			}
+			if seat >= 0 {
+				node.Successor = change.Stewards[seat].ID
 			}
 		}
-		if id := cmp.Or(node.Successor, node.ID); node.hasLostKey(id) {
+		if id := cmp.Or(node.Successor, node.ID); known && key != id {
 			n.LostStewards = append(n.LostStewards, LostSteward{node.Name, id})
 		}
 	}
 }
 
-// hasLostKey reports whether the node's folder has been emptied, or has another key. A folder that is merely damaged may yet be mended.
-func (node *Node) hasLostKey(id proof.Key) bool {
+// key returns the key in the node's folder, or zero if that has been emptied. It reports false of a folder that is merely damaged, and may yet be mended.
+func (node *Node) key() (_ proof.Key, known bool) {
 	if home.IsNew(node.Dir) {
-		return true
+		return proof.Key{}, true
 	}
 	secret, err := home.Identity(node.Dir)
-	return err == nil && secret.Key() != id
+	if err != nil {
+		return proof.Key{}, false
+	}
+	return secret.Key(), true
 }

@@ -1,6 +1,7 @@
 package localnet
 
 import (
+	"errors"
 	"net"
 	"os"
 	"slices"
@@ -11,6 +12,18 @@ import (
 )
 
 func TestAStewardThatWasReplacedIsMissedUnderItsNewKey(t *testing.T) {
+	replaceAndLoseASteward(t, func(*Network) error { return nil })
+}
+
+// Release df229703 moves a port that is taken, and writes the layout without the successor.
+func TestAStewardThatWasReplacedIsKnownAfterARollbackHasMovedItsPort(t *testing.T) {
+	replaceAndLoseASteward(t, func(n *Network) error {
+		defer n.ports.Release()
+		return errors.Join(n.take(n.All(Steward)[0].addrs()), n.saveLayout())
+	})
+}
+
+func replaceAndLoseASteward(t *testing.T, meanwhile func(*Network) error) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -36,6 +49,7 @@ func TestAStewardThatWasReplacedIsMissedUnderItsNewKey(t *testing.T) {
 	squatter, err := net.Listen("tcp", stewards[0].Consensus)
 	must(err)
 	defer squatter.Close()
+	must(meanwhile(n))
 	n = open(t, n.Dir)
 	if n.Close(); len(n.LostStewards) > 0 {
 		t.Errorf("%s is missed, though it has been replaced", n.LostStewards[0].Name)
