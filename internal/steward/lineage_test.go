@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +17,7 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -186,6 +188,12 @@ func secondHistoryWithMoreBlocks(t *testing.T, checkpointBytes int) (n *network,
 	newcomers := n.growToSeven()
 	n.stopAll()
 	restore(founders...)
+	n.outrun(founders, newcomers, checkpointBytes)
+	return n, founders, owner
+}
+
+// outrun has restored founders agree on many blocks, and then starts the newcomers.
+func (n *network) outrun(founders, newcomers []*daemon, checkpointBytes int) {
 	for _, d := range founders {
 		d.config.CheckpointBytes = checkpointBytes
 	}
@@ -197,7 +205,38 @@ func secondHistoryWithMoreBlocks(t *testing.T, checkpointBytes int) (n *network,
 	for _, d := range newcomers {
 		n.awaitWait(d, wire.WaitContradicted)
 	}
-	return n, founders, owner
+}
+
+// The newcomers never stop, and the founders are cut off from them until they have a second history.
+func TestStewardsThatKeepRunningReportASecondHistory(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t)
+	founders := slices.Clone(n.stewards)
+	n.start(founders...)
+	restore := n.backUpAll(founders)
+	n.register(founders[0])
+	newcomers := n.growToSeven()
+	n.register(newcomers[0])
+	restore(founders...)
+	var mended atomic.Bool
+	for _, d := range founders {
+		d.config.WrapHandler = func(h rpc.Handler) rpc.Handler {
+			return rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+				if !mended.Load() && slices.ContainsFunc(newcomers, func(d *daemon) bool { return d.ID == from }) {
+					return wire.Fail(wire.ErrBusy)
+				}
+				return h.Handle(from, request)
+			})
+		}
+	}
+	n.start(founders...)
+	for i := range byte(10) {
+		n.commit(founders[0], n.inviter, &record.Cancel{Invitation: proof.Hash{i}})
+	}
+	mended.Store(true)
+	for _, d := range newcomers {
+		n.awaitWait(d, wire.WaitContradicted)
+	}
 }
 
 // giveUpHistory stops a steward, and leaves it only its key.

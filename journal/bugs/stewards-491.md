@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** They wait only two heartbeats for somebody who knows better.
 
-**Fix.** The report is fixed in part, since stewards compare their commits only when they start. `findings` lists an `equivocation` for as long as a steward says that it holds a second history, or that others contradict its own.
+**Fix.** The report is fixed: `findings` lists an `equivocation` for as long as a steward says that it holds a second history, or that others contradict its own. Since [stewards-720](stewards-720.md), stewards that keep running notice that too.
 
 No rule of the founders can prevent it. Take two runs that are the same up to the backup. In one, the power then fails, and no other node ever returns. In the other the council changes, the founders are restored, and all who know of the change are cut off.
 The founders have the same disks and get the same messages in both. If they go on in the first after any wait, they do in the second. To wait for one of the ledger's peers would only narrow it, since that peer may have been off during the change, and a network that had lost its peers could then admit no others.

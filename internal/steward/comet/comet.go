@@ -124,7 +124,7 @@ type Engine struct {
 	forgot       atomic.Int64 // as abstainsUpTo, but it stays if the steward goes on in that block
 	shown        atomic.Int64 // the highest block whose commit it was shown before it voted
 
-	skipped atomic.Pointer[round] // of the last forgotten vote that it has gone on from
+	skipped atomic.Pointer[round] // of the last forgotten or unlogged vote that it has gone on from
 
 	// These are for the wait at a start; see wait.go.
 	admitted   bool         // it has been through that wait, and has run since; it belongs to Run
@@ -280,7 +280,7 @@ func (e *Engine) runOnce(parent context.Context) error {
 			fail(err)
 		}
 	})
-	fail(e.watchForLag(link, node))
+	fail(e.watchForLag(link, d, node))
 	tasks.Wait()
 	return context.Cause(ctx)
 }

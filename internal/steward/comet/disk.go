@@ -220,6 +220,7 @@ func (d *disk) bootstrap(cp *checkpoint) error {
 // consensus. It would keep a gigabyte of them, and reads back only those since the last block that it decided.
 // So call this only just after it has decided one.
 func (d *disk) trimMessages() {
+	d.checkLog() // each block renews the rations, and there may be many in a second
 	dir := filepath.Join(d.dir, "cs.wal")
 	files, _ := os.ReadDir(dir) // what stays costs only room
 	var full []int

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -35,6 +36,8 @@ type halter struct {
 	rounds  *consensus.State
 	logPath string
 	log     atomic.Pointer[autofile.Group] // of the messages of consensus, once that has started
+
+	checking sync.Mutex // held by checkLog
 }
 
 // check passes on the outcome of a write. But if that would make CometBFT panic

@@ -57,10 +57,7 @@ func (e *Engine) progress(from proof.Key, m *wire.AskProgress) wire.Message {
 	reply := &wire.Progress{Link: e.linkKey(), Voting: e.node != nil && !out, SitsOut: out, Forgot: e.forgot.Load(), Successions: e.Verifier.Successions(), Witnessed: e.Verifier.Witnessed()}
 	kept := e.checkpoints.list()
 	reply.Checkpoints = kept[:min(len(kept), wire.MaxCheckpoints)]
-	if !m.Starting {
-		return reply
-	}
-	if e.node != nil {
+	if m.Starting && e.node != nil {
 		// After a power cut our connection to it is dead, and would keep out a new one.
 		e.node.hangUp(from)
 		rs := e.node.rounds.GetRoundState()
@@ -120,7 +117,7 @@ func (e *Engine) pollWithin(l rpc.Link, starting, patient bool) (reports []repor
 	timeout := 4 * e.proposeTimeout()
 	others := e.colleagues()
 	for _, s := range others {
-		// Only one that is starting is shown a commit, by which a steward becomes a source.
+		// Earlier releases show a commit, by which a steward becomes a source, only to one that is starting.
 		requests[s.ID] = &wire.AskProgress{Link: e.linkKey(), Starting: starting || !e.isSource(s.ID)}
 		l.Ask(s.Contact, requests[s.ID], timeout)
 	}
@@ -175,19 +172,19 @@ func (e *Engine) screenCommits(d *disk, reports []report) {
 		return
 	}
 	chain, inOffice := chainID(e.Verifier.Genesis()), len(e.Verifier.Successions()) > 0 && e.inOffice(own.Validators)
-	var parted []proof.Key
+	blocks := d.blocks()
 	for _, r := range reports {
 		commit, err := parseCommit(r.Commit)
 		if err != nil || !decided(chain, e.Verifier, commit) {
-			continue
+			continue // what it showed before still stands
 		}
-		if block := d.blocks().LoadBlockMeta(commit.Height); block != nil && !block.BlockID.Equals(commit.BlockID) {
-			parted = append(parted, r.from.ID)
-		} else if inOffice && commit.Height > own.LastBlockHeight && own.Validators.VerifyCommitLight(chain, commit.BlockID, commit.Height, commit) != nil {
-			parted, r.Commit = append(parted, r.from.ID), nil // the council that signed it had ended by then
+		block := blocks.LoadBlockMeta(commit.Height)
+		parted := block != nil && !block.BlockID.Equals(commit.BlockID)
+		if !parted && inOffice && commit.Height > own.LastBlockHeight && own.Validators.VerifyCommitLight(chain, commit.BlockID, commit.Height, commit) != nil {
+			parted, r.Commit = true, nil // the council that signed it had ended by then
 		}
+		e.standing.compared(r.from.ID, parted, blocks.Height())
 	}
-	e.standing.partedFrom(parted, d.blocks().Height())
 }
 
 // noteCommits returns the highest block that the reports show to be decided, and raises e.shown to it.
@@ -243,8 +240,14 @@ func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock, forgetful
 	if e.owed = nil; upTo > 0 {
 		e.Log.Info("the others are ahead of this disk; not voting until past them", "block", upTo)
 		abstain(last, upTo)
-	} else if last.Height == resumed && last.Step == stepOf(cmtproto.PrevoteType) {
-		e.endRound(last, reports)
+	} else if last.Height == resumed {
+		if last.Step == stepOf(cmtproto.PrevoteType) {
+			e.endRound(last, reports)
+		}
+		if lostLock { // its votes were in the log too, and nobody else need hold them
+			skipPast(last, &types.Vote{Type: cmtproto.PrecommitType, Height: last.Height, Round: last.Round})
+			e.skipped.Store(&round{last.Height, last.Round})
+		}
 	}
 }
 
@@ -364,7 +367,7 @@ func countSigners(chain string, stewards proof.Council, commit *types.Commit) (s
 // watchForLag returns errLeftBehind once we are stuck behind a checkpoint of the
 // others', as after a long partition: the blocks that we need may be pruned.
 // It returns errSetBack if the wall clock may be what we are stuck on, and errNeeded if our abstention may be.
-func (e *Engine) watchForLag(l rpc.Link, node *running) error {
+func (e *Engine) watchForLag(l rpc.Link, d *disk, node *running) error {
 	var silent map[proof.Key]int64
 	began, beganWall := time.Now(), e.Now().Round(0)
 	for waiting := false; ; {
@@ -383,6 +386,9 @@ func (e *Engine) watchForLag(l rpc.Link, node *running) error {
 				return err
 			}
 			reports, _ = e.pollWithin(l, false, true)
+		}
+		if e.Height() == before {
+			e.screenCommits(d, reports)
 		}
 		e.heedSources(reports)
 		silent = node.dropSilent(reports, silent)

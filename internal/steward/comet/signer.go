@@ -184,6 +184,7 @@ func (n *running) endStuckRounds(ctx context.Context, fail func(error)) {
 	e := n.engine
 	for blank := new(types.Vote); sleep(ctx, 4*e.proposeTimeout()); {
 		rs := n.rounds.GetRoundState()
+		n.repeatPrevote(rs)
 		n.fillSkippedRound(rs)
 		switch {
 		case rs.Step != cstypes.RoundStepPrevote || !rs.Votes.Prevotes(rs.Round).HasTwoThirdsAny():
@@ -198,8 +199,27 @@ func (n *running) endStuckRounds(ctx context.Context, fail func(error)) {
 	}
 }
 
+// repeatPrevote casts the recorded prevote again if consensus lacks it, as after the loss of the log. The signer
+// refuses any other in that round, so the round might never have a quorum. Nothing new is signed.
+func (n *running) repeatPrevote(rs *cstypes.RoundState) {
+	n.signer.mu.Lock()
+	last := n.signer.LastSignState
+	n.signer.mu.Unlock()
+	own := n.signer.GetAddress()
+	var signed cmtproto.CanonicalVote
+	if last.Height != rs.Height || last.Round != rs.Round || last.Step != stepOf(cmtproto.PrevoteType) || !rs.Validators.HasAddress(own) ||
+		rs.Votes.Prevotes(rs.Round).GetByAddress(own) != nil || n.signer.refusal() != nil || protoio.UnmarshalDelimited(last.SignBytes, &signed) != nil {
+		return
+	}
+	vote := &types.Vote{Type: signed.Type, Height: last.Height, Round: last.Round, Timestamp: signed.Timestamp, ValidatorAddress: own, Signature: last.Signature}
+	if id := signed.BlockID; id != nil {
+		vote.BlockID = types.BlockID{Hash: id.Hash, PartSetHeader: types.PartSetHeader{Total: id.PartSetHeader.Total, Hash: id.PartSetHeader.Hash}}
+	}
+	n.cast(vote)
+}
+
 // fillSkippedRound votes for no block in a round that this steward has skipped, wherever nobody has sent it a vote of its own.
-// A forgotten precommit may be of a second history, whose earlier votes never come, and then the round could not end.
+// Its votes may have been lost with every log that had them, or be of a second history, and then the round could not end.
 // This risks no more than the votes without a lock that mayResume has allowed it in later rounds.
 func (n *running) fillSkippedRound(rs *cstypes.RoundState) {
 	e, own := n.engine, n.signer.GetAddress()

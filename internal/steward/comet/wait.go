@@ -190,7 +190,7 @@ type standing struct {
 	without []proof.Key
 	rivals  []proof.Key // who offer a checkpoint of another history
 
-	parted   []proof.Key // who showed a commit of another history at the start
+	parted   []proof.Key // who showed a commit of another history
 	partedAt int64       // the last block then; once there is another, they hold nothing up
 }
 
@@ -215,10 +215,18 @@ func (s *standing) contradictedBy(stewards []proof.Contact) {
 	}
 }
 
-func (s *standing) partedFrom(stewards []proof.Key, height int64) {
+// compared notes whether a steward's commit contradicts the blocks up to a height.
+func (s *standing) compared(steward proof.Key, parted bool, height int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.parted, s.partedAt = stewards, height
+	if height != s.partedAt {
+		s.parted, s.partedAt = nil, height
+	}
+	s.parted = slices.DeleteFunc(slices.Clone(s.parted), func(id proof.Key) bool { return id == steward }) // replies share the old list
+	if parted {
+		s.parted = append(s.parted, steward)
+		slices.SortFunc(s.parted, proof.Key.Compare)
+	}
 }
 
 func (s *standing) goWithout(id proof.Key) (isNew bool) {

@@ -215,24 +215,31 @@ func (h *halter) adoptLog(rounds *consensus.State) {
 	}
 }
 
-// limitLog keeps the log within its limits until ctx is done or the disk fails.
+// limitLog keeps the log within its limits until ctx is done.
 func (h *halter) limitLog(ctx context.Context) {
+	for sleep(ctx, logCheckPause) {
+		h.checkLog()
+	}
+}
+
+// checkLog begins a new file if the newest is full, and removes the oldest while there is too much. An error of the disk ends the run.
+func (h *halter) checkLog() {
+	files := h.log.Load()
+	if files == nil {
+		return
+	}
+	h.checking.Lock()
+	defer h.checking.Unlock()
 	defer func() {
 		if cause := recover(); cause != nil {
 			h.fail(fmt.Errorf("%w: keep its log: %v", errHalted, cause))
 		}
 	}()
-	for sleep(ctx, logCheckPause) {
-		files := h.log.Load()
-		if files == nil {
-			continue
-		}
-		info := files.ReadGroupInfo()
-		if info.HeadSize >= maxLogFileBytes {
-			files.RotateFile()
-		}
-		for i := info.MinIndex; i < info.MaxIndex && files.ReadGroupInfo().TotalSize >= maxLogBytes; i++ {
-			os.Remove(fmt.Sprintf("%s.%03d", files.Head.Path, i)) // what stays costs only room
-		}
+	info := files.ReadGroupInfo()
+	if info.HeadSize >= maxLogFileBytes {
+		files.RotateFile()
+	}
+	for i := info.MinIndex; i < info.MaxIndex && files.ReadGroupInfo().TotalSize >= maxLogBytes; i++ {
+		os.Remove(fmt.Sprintf("%s.%03d", files.Head.Path, i)) // what stays costs only room
 	}
 }

@@ -1,11 +1,14 @@
 package comet
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/types"
 )
 
 // Those checks panic if the disk is full or cannot list the folder. The first comes after five seconds, and a replay can take longer.
@@ -24,4 +27,37 @@ func TestCometBFTMakesNoCheckOfItsLogDuringAReplay(t *testing.T) {
 		t.Fatal(err)
 	}
 	log.Wait()
+}
+
+// The liar has ten blocks made in the second between two timed checks of the log, and uses up a ration in each.
+func TestALiarAddsOnlyOneRationToAFileOfTheLog(t *testing.T) {
+	const blocks, partBytes = 10, int(types.BlockPartSizeBytes)
+	d := &disk{dir: t.TempDir()}
+	d.fail = func(err error) { t.Error(err) }
+	path := filepath.Join(d.dir, "cs.wal", "wal")
+	log, err := openLog(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Group().Head.Close()
+	d.log.Store(log.Group())
+	var r rations
+	began := time.Now()
+	for height := range int64(blocks) {
+		now := began.Add(logCheckPause * time.Duration(height) / blocks)
+		size, err := log.Group().Head.Size() // which makes the file
+		if err != nil {
+			t.Fatal(err)
+		}
+		for r.take("liar", partBytes, now, func() round { return round{height: height + 1} }) {
+			size += int64(partBytes)
+		}
+		if err := os.Truncate(path, size); err != nil { // only the size counts
+			t.Fatal(err)
+		}
+		if total := log.Group().ReadGroupInfo().TotalSize; size == 0 || size > rationBytes || total > 3*rationBytes {
+			t.Fatalf("by block %d it has added %d MiB to one file, and %d MiB to all", height+1, size>>20, total>>20)
+		}
+		d.trimMessages()
+	}
 }
