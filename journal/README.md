@@ -45,7 +45,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 
 - [writes-470](bugs/writes-470.md): Five bad members of seven can acknowledge a write and drop it
 - [repair-471](bugs/repair-471.md): Five bad members can have a former holder release the last copy, and then drop theirs
-- [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without`, the ledger forgets what was agreed since, and an epoch can be signed twice
+- [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
 - [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
 - [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy, and can miss a holder that has been back for under a minute
@@ -56,6 +56,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
+- [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
 - [archive-625](bugs/archive-625.md): `add` saves an unmounted disk as a deletion unless its mount point is bare and untouched
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
@@ -96,9 +97,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [faults-3](bugs/faults-3.md): Reads on real lines take longer than 200 ms at p99
 - [archive-600](bugs/archive-600.md): `wget -c` joins two versions of a file behind a caching proxy
 - [archive-601](bugs/archive-601.md): With `--reject`, `wget` skips files of a broken listing behind a caching proxy
-- [stewards-660](bugs/stewards-660.md): Stewards that remember votes which nobody holds any more stop the ledger
 - [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
-- [stewards-561](bugs/stewards-561.md): A lying steward can keep three seconds of its line on each other steward's disk
 - [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
 - [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
 
@@ -258,6 +257,11 @@ These were fixed after `df229703`:
 - [archive-620](bugs/archive-620.md): A stall during a second `move` wrote old revisions over the newest
 - [stewards-621](bugs/stewards-621.md): `reseed -o` gave the home the stewards' addresses of the file that it replaced
 - [outside-622](bugs/outside-622.md): `up` did not resume if a steward's successor lost its folder too
+- [stewards-720](bugs/stewards-720.md): `findings` missed a second history until an intact steward restarted
+- [outside-721](bugs/outside-721.md): After a rollback, `up` took a replaced steward whose port had moved for lost
+- [stewards-722](bugs/stewards-722.md): Restored stewards forgot a cancellation or a carried motion, though the peers were running
+- [stewards-561](bugs/stewards-561.md): A lying steward can keep three seconds of its line on each other steward's disk
+- [stewards-660](bugs/stewards-660.md): Stewards that remember votes which nobody holds any more stop the ledger
 - [reads-623](bugs/reads-623.md): An early backup of a home could not read its collection while the stewards were down
 - [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory
 - [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail

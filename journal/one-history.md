@@ -72,7 +72,7 @@ On four machines under load, in one run, the power was cut and all four stewards
 We expected one steward with its folder to bring the other three back. It does only while it has the blocks that they need. In that run it had pruned them, and a checkpoint is taken only on the word of more stewards than can lie, so the three went on waiting.
 [An operator must then copy its files](../docs/operating.md#running-a-steward), which amounts to deciding to trust it.
 
-If all stewards come back from backups while every peer that knows better is down, they cannot tell. Without peers the ledger seats nobody, but a registration would reuse a number. The same holds in the first heartbeat after they all start from backups that still have the mark, and, whatever the peers do, for backups that are newer than the last epoch.
+If all stewards come back from backups while every peer that knows better is down, they cannot tell. Without peers the ledger seats nobody, but a registration would reuse a number. The same holds in the first heartbeat after they all start from backups that still have the mark, and, whatever the peers do, for backups that are newer than the last epoch. So [an operator's decision is given an epoch](bugs/stewards-722.md).
 The stewards stop when such a peer returns, if it has a higher epoch, and the clash is reported by whoever then sees both.
 
 Stewards who have no current ledger never go on. The way back is then [a new network](recovery.md#losing-the-stewards), whose epochs cannot clash with the old ones because its id is in each.

@@ -10,11 +10,12 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// The cancellation signs no epoch, so no peer can give the backups away.
+// There is no peer to give the backups away.
 func TestACancelledInvitationStaysCancelledWhenStewardsAreRestored(t *testing.T) {
 	slow.Test(t)
 	if knownbug.OpenTimed(t, "stewards-472", "the cancelled invitation has admitted a collection") {
@@ -74,5 +75,31 @@ func TestRestoredFoundersThatHearFromNobodyBeginNoSecondHistory(t *testing.T) {
 		if n.submit(founders[0], owner, &record.Register{Admission: token.Admit(owner.Key())}) == nil {
 			t.Fatal("a second history has begun")
 		}
+	}
+}
+
+// The council has grown to five, so one steward is intact. Only the second history is long enough to have a checkpoint.
+func TestAWipedFounderTakesTheTrueHistoryFromOneIntactSteward(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "stewards-723", "it has taken the checkpoint of the second history") {
+		return
+	}
+	n := newNetwork(t)
+	founders := slices.Clone(n.stewards)
+	n.start(founders...)
+	restore := n.backUpAll(founders)
+	n.register(founders[0])
+	newcomer := n.newSteward()
+	n.launch(newcomer)
+	insist[*wire.Waiting](n, n.client, newcomer, new(wire.AskWaiting))
+	n.must(n.handOver(append(slices.Clone(n.genesis.Stewards), newcomer.Steward), founders[:3]...))
+	n.status(newcomer)
+	n.stopAll()
+	restore(founders...)
+	n.outrun(founders, []*daemon{newcomer}, secondHistories["with a checkpoint"])
+	n.giveUpHistory(founders[0])
+	n.launchUntilItHasBlocks(founders[0])
+	if kept, _ := os.ReadDir(filepath.Join(founders[0].config.Dir, "consensus", "checkpoints")); len(kept) > 0 {
+		t.Error("it has taken the checkpoint of the second history")
 	}
 }

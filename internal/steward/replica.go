@@ -97,6 +97,9 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 		if errs[i] == nil {
 			errs[i] = r.state.Apply(tx)
 		}
+		if errs[i] == nil {
+			m.lodging.note(r.state, tx.Tx().Body)
+		}
 		if errs[i] == nil && tx.Tx().Body.Kind() == record.KindEnrol {
 			m.peerServer.Hear(tx.Tx().Sender)
 		}

@@ -124,6 +124,9 @@ func (s *steward) answerFromLedger(from proof.Key, request wire.Message) (wire.M
 }
 
 func (s *steward) submit(m *wire.Submit) error {
+	if m.Wait && mayDecide(m.Tx.Body) { // also before a refusal, since that of a repeat confirms the first
+		defer s.awaitLodging(time.Now().Add(wire.SubmitWait))
+	}
 	checked, err := m.Tx.Check(s.Genesis)
 	if err == nil {
 		err = ledger.Query(s.read, func(l *ledger.State) error { return l.Check(checked) })

@@ -89,6 +89,7 @@ type steward struct {
 	witness     *home.Witness
 	successions *home.Successions
 	testified   *recent.Map[proof.Key, struct{}] // who sent a heartbeat while this steward was catching up
+	lodging     lodging
 	peerClocks  peerClocks
 	stamps      stampBatcher
 	audits      auditQueue
@@ -161,7 +162,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Log.Info("steward started", "id", identity.Key().Short(), "addrs", node.Addrs(), "consensus", s.ConsensusListen)
 
 	var tasks sync.WaitGroup
-	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepEpochLog, s.keepMarks, s.keepWitness, s.keepClock, s.watchRoom, s.showCouncil} {
+	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepEpochLog, s.keepMarks, s.keepWitness, s.keepClock, s.watchRoom, s.showCouncil, s.keepLodged} {
 		tasks.Go(task)
 	}
 	err = s.engine.Run(ctx)

@@ -41,20 +41,26 @@ func (s *steward) hearOfCouncil(m *wire.ShowCouncil) {
 	}
 }
 
-// maxAsked is how many of its ledger's peers a steward asks for successions. It takes only one that is honest and still at its address.
+// maxAsked is how many of its ledger's peers a steward asks for successions, or shows an epoch. It takes only one that is honest and still at its address.
 const maxAsked = 64
 
-// askForSuccessions asks the seeds and some peers, who send no heartbeats to a steward that has retired. It does not wait.
-func (s *steward) askForSuccessions() {
-	var peers []proof.Contact
+// somePeers draws up to maxAsked of the ledger's peers.
+func (s *steward) somePeers(silentToo bool) (peers []proof.Contact) {
 	s.read(func(l *ledger.State) {
-		for id := range l.Watched(s.identity.Key()) {
-			peers = append(peers, l.Contact(id))
+		for id, silent := range l.Watched(s.identity.Key()) {
+			if silentToo || !silent {
+				peers = append(peers, l.Contact(id))
+			}
 		}
 	})
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers[:min(len(peers), maxAsked)]
+}
+
+// askForSuccessions asks the seeds and some peers, who send no heartbeats to a steward that has retired. It does not wait.
+func (s *steward) askForSuccessions() {
 	request := &wire.Locate{Successions: len(s.verifier.Successions())}
-	for _, to := range slices.Concat(s.Genesis.Seeds, peers[:min(len(peers), maxAsked)]) {
+	for _, to := range slices.Concat(s.Genesis.Seeds, s.somePeers(true)) {
 		s.caller.Go(to, request, 2*s.timing.Heartbeat.Std(), func(reply wire.Message, _ error) {
 			if located, ok := reply.(*wire.Located); ok {
 				_ = s.verifier.Follow(located.Successions) // they prove themselves, or are ignored

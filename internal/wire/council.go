@@ -40,7 +40,7 @@ func (e *Endorsement) Code(c *codec.Coder) {
 // AskProgress asks how far a steward has got. The reply is Progress.
 type AskProgress struct {
 	Link     LinkKey
-	Starting bool // the sender has yet to join consensus, and wants Commit and Vote
+	Starting bool // the sender has yet to join consensus, and wants Vote and Lock; earlier releases send Commit only then
 }
 
 func (m *AskProgress) Code(c *codec.Coder) {
@@ -71,6 +71,7 @@ func (w *Witnessed) Code(c *codec.Coder) {
 
 // ShowCouncil tells a steward of changes of council that it seems to lack, as one does that has come back from a backup.
 // They prove themselves, so anyone may send it. The reply is Done, or a failure from a release that lacks the message.
+// A steward also sends it to peers, who take only the epochs, and bear witness to those in their heartbeats.
 type ShowCouncil struct {
 	Successions []proof.Succession
 	Witnessed   Witnessed

@@ -17,7 +17,7 @@ A steward that has skipped a round now votes for no block in it, wherever nobody
 
 We did not have the founders find out that they are forked. One that has pruned the block in question, or has not got that far, has nothing to compare, and one that has just restarted answers before it knows.
 
-What is left: a commit does not show which of two councils signed it if both have the same size, and its signers have the same places in both, as after a change of address. And too few intact stewards, of a council with under three epochs, prove nothing.
+What is left is [stewards-723](stewards-723.md): a commit does not show which of two councils signed it if both have the same size, and its signers have the same places in both, as after a change of address. And too few intact stewards, of a council with under three epochs, prove nothing.
 
 **Cost.** While it catches up across a change of council, a steward fetches from fewer others.
 

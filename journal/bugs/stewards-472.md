@@ -1,4 +1,4 @@
-# stewards-472: If every steward is restored from a backup or excused with `--without`, the ledger forgets what was agreed since, and an epoch can be signed twice
+# stewards-472: If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
 
 Status: open. Listed as `K3` and `K4`.
 
@@ -8,7 +8,12 @@ Status: open. Listed as `K3` and `K4`.
 
 **Cause.** Only another steward, or an epoch that a running peer holds, gives a backup away. See [the decision](../one-history.md).
 
-**Fix.** None has been tried. Peers could witness every block of the ledger, and not only epochs.
+**Fix.** In part: running peers now hold an epoch for each cancellation and carried motion ([stewards-722](stewards-722.md)).
+
+No rule can mend the case in which nobody who knows better can be heard, as in the test, which has no peer. Take two runs that are the same up to the backups. In one the stewards are then switched off. In the other they cancel an invitation, and are restored.
+At the next start they have the same disks and get the same messages. P54 has them go on in the first run, so they go on in the second. An excused steward is one more who is not heard.
+
+Some blocks still have no epoch, and so are forgotten though peers run: open votes, a raise of the level that waits for its epoch, and a peer's enrolment or leave that has changed no seat yet.
 
 **Cost.** None.
 

@@ -11,7 +11,11 @@ Status: open. Listed as `K8`.
 **Fix.** None can tell the restored store from the rest. In one run a peer is switched off at the moment of the backup, and starts later. In the other it runs on, acknowledges writes and is restored, while the members who saw that are down. Without the marks, every disk that can be reached is the same in both.
 So a rule must disown every store that starts while the stewards have no marks, or none. After a power cut that is every member of every cohort, which is then [written off](../recovery.md#stores-that-are-gone) though nothing was lost. We did not build that, since it is worse than the bug.
 Marks in the ledger would outlive the files `marks` and `marks.log`, but that needs a new level, and a backup that is newer than the last of them would still pass.
-An independent review found that this holds only while the witnesses are down: more than f members within reach could expose the backup.
+
+An independent review found that this holds only while the witnesses are down, as they are in the test: more than f members within reach could expose the backup. We worked through two ways, and built neither.
+
+- Members could testify to a write that the store has acknowledged and lacks. If more than f honest ones hold it, any t members include one, so a handover finds that write anyway. Their word would help only with another write, and a store also lacks what it has pruned or released.
+- Members could keep each other's signed marks, as stewards do, and one witness would then be enough. That takes a new message and a new file at every peer, and so a new level. A peer could not wait for all its fellows, so the test would still fail.
 
 **Cost.** None.
 

@@ -171,6 +171,11 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 			return wire.Fail(wire.ErrForbidden)
 		}
 		return p.weights.Answer(r, p.Agent.Limited)
+	case *wire.ShowCouncil:
+		if !p.isSteward(from) {
+			return wire.Fail(wire.ErrForbidden)
+		}
+		return orFailure(new(wire.Done), p.config.Verifier.Witness(r.Witnessed...))
 	case *wire.Nudge:
 		if p.isSteward(from) {
 			p.Agent.Nudge()

@@ -1,0 +1,79 @@
+package steward_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// One peer runs, which is too few for a cohort, so nothing else makes an epoch. The stewards stop as soon as one has confirmed the decision.
+func TestAPeerGivesAwayBackupsFromBeforeAnOperatorsDecision(t *testing.T) {
+	slow.Test(t)
+	byInviter := func(n *network, id proof.Hash) { n.commit(n.stewards[0], n.inviter, &record.Cancel{Invitation: id}) }
+	byVote := func(n *network, id proof.Hash) {
+		for _, d := range n.stewards[:3] {
+			_, err := council.Vote(rpc.NewLink(n.Context(), n.client), n.verifier, d.identity, &record.Vote{Motion: record.Motion{Action: record.CancelInvitation, Subject: id}})
+			n.must(err)
+		}
+	}
+	for name, c := range map[string]struct {
+		cancel   func(*network, proof.Hash)
+		restored int
+	}{
+		"all are restored":                    {byInviter, 4},
+		"the only one that is not is excused": {byInviter, 3},
+		"the stewards had voted":              {byVote, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t)
+			first, owner := n.stewards[0], proof.NewSecret()
+			n.start(n.stewards...)
+			n.runPeer(t.TempDir(), n.genesis)
+			n.eventually("admit the peer", func() error {
+				if n.status(first).Peers[record.Live] == 0 {
+					return errors.New("none is live")
+				}
+				return nil
+			})
+			restore := n.backUpAll(n.stewards)
+			token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
+			c.cancel(n, token.Hash(n.genesis.Network))
+			n.stopAll()
+			if restore(n.stewards[:c.restored]...); c.restored < len(n.stewards) {
+				n.doWithout(n.stewards[c.restored])
+			}
+			log := first.transcribe()
+			n.launchUntilAHeartbeat(first) // so that the outcome does not depend on how soon the peer dials
+			n.launch(n.stewards[1:c.restored]...)
+			n.eventually("say what is wrong", func() error {
+				if n.submit(first, owner, &record.Register{Admission: token.Admit(owner.Key())}) == nil {
+					t.Fatal("the cancelled invitation has admitted a collection")
+				}
+				return log.has("older than an epoch that others hold")
+			})
+		})
+	}
+}
+
+func (n *network) launchUntilAHeartbeat(d *daemon) {
+	heard := make(chan struct{})
+	hear := sync.OnceFunc(func() { close(heard) })
+	d.config.WrapHandler = func(h rpc.Handler) rpc.Handler {
+		return rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+			if rpc.Is[*wire.Heartbeat](request) {
+				defer hear()
+			}
+			return h.Handle(from, request)
+		})
+	}
+	n.launch(d)
+	<-heard
+}

@@ -1,0 +1,16 @@
+# stewards-723: Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
+
+Status: open. `df229703` has it too.
+
+**Found by.** It is what [stewards-358](stewards-358.md) had left, and had no test.
+
+**How it showed.** A council grew from four to five, and the founders were restored and began a second history. One was wiped while the others ran on, and took their checkpoint. The ledger stays stopped until all of them are stopped before they are wiped, as their logs advise.
+
+**Cause.** A wiped steward narrows its sources only once the present council is shown to have decided a block. That takes over a third of it intact, or its third epoch. It is no help if the signers of a commit have the same places in both councils.
+
+**Fix.** None has been built. A steward whose ledger lacks a known change of council could offer nothing. But it knows that only after it has replayed its blocks, and must answer the others before then, or a cold start would never end.
+CometBFT's list of validators is known sooner, but it lags the change by two blocks, and shows no change of address. To hide a true commit on that ground would let a forgetful steward vote twice.
+
+**Cost.** None.
+
+**Test.** `TestAWipedFounderTakesTheTrueHistoryFromOneIntactSteward` in `internal/steward`.
