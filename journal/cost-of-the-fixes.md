@@ -226,3 +226,24 @@ Each figure is the median, with the worst run in brackets. No call missed.
 - **The host was contended.** In a run of about 23 s, the cores together waited 3 to 102 s for the host's. The runs of `df229703` alone differ by 10% to 61%, depending on the figure.
 - **Large gets moved most for the worse.** But the two commits' best runs (5,125 and 5,120 ops/s) are alike, and so are their worst.
 - **`town` was not run.** Six runs of up to about five minutes each did not fit the time. So these figures cover loopback only, and say nothing of repair or of latency on slow links.
+
+### In `town`
+
+`df229703` and `fb212bf2` were measured in turn on the same kind of machine, with seeds 91401 to 91403. Each run was `unshare --net ./lanternlab run town --cores 32 --seed N --json`, and then the benchmark above.
+The host kept the cores waiting for 1,451, 181 and 2 s in the runs of `df229703`, and for 42, 252 and 4 s in the others. The first was void for that, since its delay line was 55 ms late. No read missed in the other five, and none of the six had a violation.
+
+| ms, unless it says otherwise | `df229703` | `fb212bf2` |
+|---|---|---|
+| read p99, up to 64 KB | void, 233, 229 | 225, 227, 217 |
+| read p99, larger | void, 696, 655 | 647, 762, 639 |
+| read p99, damaged blocks | void, 762, 385 | 680, 836, 672 |
+| median write | void, 696, 672 | 696, 688, 705 |
+| writes missed | void, 2, 1 | 3, 1, 4 |
+| repair ended after, s | void, 83, 70 | **96**, 73, **106** |
+| copies to repair | void, 244, 262 | 319, 238, 282 |
+| get 4 KB, CPU-ms a call | 0.69, 0.89, 0.72 | 0.81, 0.75, 0.75 |
+| get 512 KB, CPU-ms a call | 3.67, 4.72, 3.62 | 3.65, 3.75, 3.54 |
+| put 4 KB, CPU-ms a call | 9.3, 10.6, 8.6 | 9.0, 9.7, 8.6 |
+| put 512 KB, CPU-ms a call | 56, 82, 53 | 56, 55, 52 |
+
+Calls show no cost. **Repair may be slower:** two runs took longer than either of `df229703`, with more copies to repair. A run of 109 s was seen before these fixes too, and none of the three was traced.
