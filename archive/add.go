@@ -91,7 +91,7 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	if !o.Replace {
 		if err := a.checkReplacement(ctx, name, last, total, tree.lone != ""); err != nil {
 			return nil, err
-		} else if err := a.checkMounted(ctx, name, last, tree.empty); err != nil {
+		} else if err := a.checkMounted(ctx, name, last, tree); err != nil {
 			return nil, err
 		}
 	}
@@ -122,6 +122,8 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, err
 	} else if f.Manifest = m; o.DryRun {
 		return f, nil
+	} else if err := a.recordMounts(ctx, tree, &m); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 
 	// The name is listed first, so that no interruption leaves a saved folder out.
@@ -166,6 +168,9 @@ func (a *Archive) upload(ctx context.Context, tree *diskTree, m *Manifest, spare
 	}
 	if m.Counts, charged = w.Counts, u.charged.Load(); charged > 0 {
 		charged += int64(len(m.encode())) + client.RevisionOverheadBytes + listBytes
+		if len(tree.mounts) > 0 {
+			charged += int64(len(tree.mountRecord())) + client.RevisionOverheadBytes
+		}
 	}
 	return charged, nil
 }

@@ -24,7 +24,7 @@ type diskTree struct {
 
 	// These are filled by measure.
 	unkept unkeptFinder
-	empty  []emptyFolder
+	mounts []string // the stored paths of the folders that are mount points; that of the top is empty
 }
 
 func openTree(at string, exclude []string) (*diskTree, error) {
@@ -144,14 +144,18 @@ func within(in *os.Root, err error) error { return fmt.Errorf("in %s: %w", in.Na
 func (t *diskTree) measure(ctx context.Context) (total Counts, err error) {
 	mapped := new(mappings)
 	defer mapped.close()
+	if t.lone == "" && isMountPoint(t.onDisk("")) {
+		t.mounts = append(t.mounts, "")
+	}
 	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) error {
 		t.unkept.look(in.Name()+"/"+info.Name(), info, at)
 		if info.IsDir() || info.Mode().Type() == fs.ModeSymlink {
 			total.FoldersAndLinks++
 		}
-		if info.IsDir() {
-			return t.noteIfEmpty(in, info.Name(), at)
-		} else if !info.Mode().IsRegular() {
+		if info.IsDir() && isMountPoint(t.onDisk(at)) {
+			t.mounts = append(t.mounts, at)
+		}
+		if !info.Mode().IsRegular() {
 			return nil
 		}
 		total.add(Entry{Size: info.Size()}, 1)

@@ -2,9 +2,12 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"os"
+	"path"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,52 +15,92 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// An emptyFolder has nothing in it on disk, not even what is excluded.
-type emptyFolder struct {
-	path    string
-	changed time.Time // by the kernel, so no program has set it back
+// This file tells files that were deleted from those whose disk is not mounted. See journal/mounts.md.
+
+// A shortfall is what the last revision has, and a tree neither has nor excludes.
+type shortfall struct {
+	below   map[pathKey]bool // the folders that lack anything, at any depth
+	emptied []string         // the subfolders that lack some entries of their own, and have none of the others
 }
 
-// noteIfEmpty remembers a subfolder of in, which is to be stored at a path, if it is empty.
-func (t *diskTree) noteIfEmpty(in *os.Root, name, at string) error {
-	dir, err := in.OpenFile(name, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	if err != nil {
-		return within(in, err)
-	}
-	defer dir.Close()
-	if _, err := dir.Readdirnames(1); err != io.EOF {
-		return err
-	}
-	var s unix.Stat_t
-	if err := unix.Fstat(int(dir.Fd()), &s); err != nil {
-		return &os.PathError{Op: "stat", Path: dir.Name(), Err: err}
-	}
-	t.empty = append(t.empty, emptyFolder{at, time.Unix(s.Ctim.Unix())})
-	return nil
-}
-
-// checkMounted refuses a tree with an empty folder that the last revision has entries in, if that folder has not changed since
-// before the revision. To delete the entries would have changed it, so they were on a disk that was mounted over it.
-//
-// It goes on if the revision's index cannot be read, since to add a tree again is how an owner mends a loss.
-func (a *Archive) checkMounted(ctx context.Context, name string, b base, empty []emptyFolder) error {
-	const coarsestClock = 2 * time.Second // FAT's
-	if !b.holds.IsFolder || b.root == nil {
-		return nil
-	}
+// compare reads a folder's index, and looks for each entry on disk. With an error, it returns what it has found so far.
+func (t *diskTree) compare(ctx context.Context, last *Folder) (shortfall, error) {
+	ctx, _ = Hurry(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	last := &Folder{Manifest: b.Manifest, archive: a}
-	w := walk{source: last.source(ctx).remembering(ctx), visit: func(Entry) error { return errEnough }}
-	for _, dir := range empty {
-		if proof.At(dir.changed.Add(coarsestClock)) >= b.Date {
-			continue
+	s := shortfall{below: make(map[pathKey]bool)}
+	var dir string // the entries of one folder come together
+	var has, lacks bool
+	endDir := func() {
+		if lacks && !has && dir != "" {
+			s.emptied = append(s.emptied, dir)
 		}
-		if err := w.scan(b.root, "", prefixed(keyPrefix(dir.path)+"\x00")); err == errEnough {
-			return fmt.Errorf("%w: revision %v of %q has entries in %q, which here is empty and older than that revision; see whether its disk is mounted",
-				ErrWouldReplace, b.holds.Revision, name, dir.path)
-		} else if err != nil {
-			break
+		for ; lacks && !s.below[keyOf(dir)]; dir = parent(dir) {
+			s.below[keyOf(dir)] = true
+		}
+	}
+	err := last.Walk(ctx, func(e Entry) error {
+		if parent(e.Path) != dir {
+			endDir()
+			dir, has, lacks = parent(e.Path), false, false
+		}
+		if _, err := os.Lstat(t.onDisk(e.Path)); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ENOTDIR) {
+			has = true
+		} else if !lacks {
+			lacks = !t.wouldExclude(e)
+		}
+		return context.Cause(ctx)
+	})
+	has = has || err != nil // the rest of its entries are not known
+	endDir()
+	return s, err
+}
+
+// wouldExclude reports whether an entry that is not on disk, or a folder above it, matches a pattern.
+func (t *diskTree) wouldExclude(e Entry) bool {
+	for at := e.Path; at != "" && len(t.exclude) > 0; at = parent(at) {
+		if out, _ := t.exclude.leaveOut(subject{path: at, onDisk: path.Join(t.top, at), isDir: at != e.Path || e.Kind == Dir}); out {
+			return true
+		}
+	}
+	return false
+}
+
+// unchangedSince reports whether a folder is older than a date, by the time that the kernel keeps and no program can set back.
+func (t *diskTree) unchangedSince(dir string, date proof.Time) bool {
+	var s unix.Stat_t
+	return unix.Lstat(t.onDisk(dir), &s) == nil && s.Mode&unix.S_IFMT == unix.S_IFDIR && proof.At(time.Unix(s.Ctim.Unix()).Add(coarseTimeStep)) < date
+}
+
+// checkMounted refuses a tree that lacks entries of the last revision which were on a disk that is no longer mounted. Either that
+// revision's record names the mount point, or the folder has not changed since before the revision, as it would have by a deletion.
+//
+// An index that cannot be read is no reason to refuse, since to add a tree again is how an owner mends a loss.
+func (a *Archive) checkMounted(ctx context.Context, name string, b base, t *diskTree) error {
+	if !b.holds.IsFolder || b.root == nil || t.lone != "" {
+		return nil
+	}
+	refuse := func(dir, why string) error {
+		return fmt.Errorf("%w: revision %v of %q has entries in %q, which %s; see whether its disk is mounted",
+			ErrWouldReplace, b.holds.Revision, name, path.Join(".", dir), why)
+	}
+	missing, unread := t.compare(ctx, &Folder{Manifest: b.Manifest, archive: a})
+	if len(missing.below) == 0 && unread == nil {
+		return nil
+	}
+	for _, dir := range missing.emptied {
+		if t.unchangedSince(dir, b.Date) {
+			return refuse(dir, "here has none of them and is older than that revision")
+		}
+	}
+	mounts, err := a.mountsOf(ctx, &b.Manifest)
+	if err != nil && len(missing.emptied) > 0 {
+		return fmt.Errorf("nothing was written, since %q has lost all its entries, and it is not known whether a disk was mounted there; try again, or give --replace: %w",
+			missing.emptied[0], err)
+	}
+	for _, dir := range mounts {
+		if !slices.Contains(t.mounts, dir) && (missing.below[keyOf(dir)] || unread != nil && !t.wouldExclude(Entry{Path: dir, Kind: Dir})) {
+			return refuse(dir, "was a mount point then and is none now")
 		}
 	}
 	return context.Cause(ctx)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/client"
 )
 
 func TestATreeThatIsPartlyUnmountedDoesNotReplaceItsFolder(t *testing.T) {
@@ -40,9 +40,6 @@ func TestATreeThatIsPartlyUnmountedDoesNotReplaceItsFolder(t *testing.T) {
 }
 
 func TestAMountPointWithAMarkerInItIsKnownToo(t *testing.T) {
-	if knownbug.Open(t, "archive-625", "the tree was saved without the disk's files") {
-		return
-	}
 	a, _ := newArchive()
 	mounted, unmounted := treeOf(t, "notes"), treeOf(t, "notes")
 	for dir, file := range map[string]string{mounted: "scans", unmounted: "NOT_MOUNTED"} {
@@ -53,5 +50,83 @@ func TestAMountPointWithAMarkerInItIsKnownToo(t *testing.T) {
 	add(t, a, mounted, "tree")
 	if _, err := a.Add(t.Context(), unmounted, "tree", AddOptions{}); err == nil {
 		t.Error("the tree was saved without the disk's files")
+	}
+}
+
+// pretendMounted makes a folder pass for the only mount point, until the result is called.
+func pretendMounted(t *testing.T, dir string) (unmount func()) {
+	real := isMountPoint
+	isMountPoint = func(at string) bool { return at == dir }
+	unmount = func() { isMountPoint = real }
+	t.Cleanup(unmount)
+	return unmount
+}
+
+func treeWithDisk(t *testing.T) (dir string, unmount func()) {
+	dir = treeOf(t, "notes")
+	check(t, os.Mkdir(dir+"/disk", 0o755))
+	write(t, dir+"/disk/log", noise(10))
+	write(t, dir+"/disk/scans", noise(20))
+	return dir, pretendMounted(t, dir+"/disk")
+}
+
+func TestAnUnmountedDiskIsKnownWhateverHasBecomeOfItsMountPoint(t *testing.T) {
+	for what, leave := range map[string]func(point string){
+		"removed":    func(string) {},
+		"made anew":  func(point string) { check(t, os.Mkdir(point, 0o755)) },
+		"written in": func(point string) { check(t, os.Mkdir(point, 0o755)); write(t, point+"/log", noise(5)) },
+	} {
+		a, _ := newArchive()
+		dir, unmount := treeWithDisk(t)
+		add(t, a, dir, "tree")
+		unmount()
+		check(t, os.RemoveAll(dir+"/disk"))
+		leave(dir + "/disk")
+		if _, err := a.Add(t.Context(), dir, "tree", AddOptions{}); !errors.Is(err, ErrWouldReplace) || !strings.Contains(err.Error(), `"disk"`) {
+			t.Errorf("the mount point was %s, which gives %v", what, err)
+		}
+		for _, o := range []AddOptions{{DryRun: true, Exclude: []string{"disk/"}}, {Replace: true}, {}} {
+			if _, err := a.Add(t.Context(), dir, "tree", o); err != nil {
+				t.Errorf("the mount point was %s, and %+v gives %v", what, o, err)
+			}
+		}
+	}
+}
+
+func TestAMountedDiskMayBeEmptiedAndItsFilesMayBeMovedOffIt(t *testing.T) {
+	a, _ := newArchive()
+	dir, unmount := treeWithDisk(t)
+	add(t, a, dir, "tree")
+	check(t, errors.Join(os.Remove(dir+"/disk/log"), os.Rename(dir+"/disk/scans", dir+"/disk/other")))
+	add(t, a, dir, "tree")
+	unmount()
+	check(t, os.Remove(dir+"/notes"))
+	if f, _ := add(t, a, dir, "tree"); f.Files != 1 {
+		t.Errorf("the folder has %d files, want 1", f.Files)
+	}
+}
+
+func TestADiskThatIsUnmountedDuringAnAddIsNotSavedAsEmpty(t *testing.T) {
+	a, m := newArchive()
+	dir, unmount := treeWithDisk(t)
+	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: func(Entry) { unmount() }}); err == nil || len(m.revisions["tree"]) > 0 {
+		t.Errorf("it gives %v, and %d revisions", err, len(m.revisions["tree"]))
+	}
+}
+
+func TestARecordOfMountsThatCannotBeReadIsNotTakenForNone(t *testing.T) {
+	a, m := newArchive()
+	dir, unmount := treeWithDisk(t)
+	add(t, a, dir, "tree")
+	unmount()
+	check(t, os.RemoveAll(dir+"/disk"))
+	a.chunks = troubled{collection: m, get: func(name string) error {
+		if strings.Contains(name, "/mounts/") {
+			return client.ErrRefused
+		}
+		return nil
+	}}
+	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{}); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("it gives %v", err)
 	}
 }

@@ -9,7 +9,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | about | entries |
 |---|---|
 | proofs | [their format](proof-format.md), [signatures](signatures.md), [believing signers who have left](anchoring.md), [outlasting the stewards](bridges.md), [the size of a cohort](cohort-size.md) |
-| reads and writes | [floors](floors.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [patterns to exclude](exclude.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
+| reads and writes | [floors](floors.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [disks that fail](disk-health.md), [repair in a storm](storms.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [restored backups](backups.md) |
@@ -58,7 +58,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
-- [archive-625](bugs/archive-625.md): `add` saves an unmounted disk as a deletion unless its mount point is bare and untouched
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
@@ -280,4 +279,5 @@ These were fixed after `df229703`:
 - [verdict-662](bugs/verdict-662.md): With a short `--timeout`, `findings` passed off a few peers as the whole network
 - [reads-627](bugs/reads-627.md): A read that raced a put over a tombstone was refused at once
 - [archive-628](bugs/archive-628.md): A `move` that mends a lost copy can leave the block on that old revision
+- [archive-625](bugs/archive-625.md): `add` saved an unmounted disk as a deletion unless its mount point was bare and untouched
 - [stewards-629](bugs/stewards-629.md): A steward whose log of consensus could not be read spun, and ignored SIGTERM

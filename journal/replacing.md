@@ -55,4 +55,4 @@ To refuse every such `put` would stop all plain writes in a small network that h
 
 ## What is left
 
-A tree of which only a part is unmounted is [known by its old, empty mount point](bugs/archive-473.md). If that was removed or made anew, the tree looks just like one from which files were deleted, and is saved.
+A tree of which only a part is unmounted has [an entry of its own](mounts.md).

@@ -1,0 +1,87 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// This file records where a tree had disks mounted, since nothing on a disk shows that once they are gone. See journal/mounts.md.
+
+// mountSalts is how many names a record has, so that a stalled cohort stops no Add. To find that there is none takes a read of each.
+const mountSalts = 3
+
+// mountNames returns the blocks that may hold the record of a manifest's tree.
+func mountNames(m *Manifest) (names []string) {
+	for salt := range mountSalts {
+		names = append(names, fmt.Sprintf("%smounts/%v/%d", reservedPrefix, ChunkID{m.space, proof.ContentRoot(codec.Encode(m.root))}, salt))
+	}
+	return names
+}
+
+// isMountPoint is replaced by tests.
+var isMountPoint = func(dir string) bool {
+	own, err := os.Lstat(dir)
+	if err != nil || !own.IsDir() {
+		return false
+	}
+	above, err := os.Stat(dir + "/..")
+	return err == nil && own.Sys().(*syscall.Stat_t).Dev != above.Sys().(*syscall.Stat_t).Dev || isMountRoot(dir)
+}
+
+// onDisk returns where a stored path is, in a tree that is no lone file.
+func (t *diskTree) onDisk(at string) string { return filepath.Join(t.root.Name(), at) }
+
+// mountRecord returns the path of each mount point, with a zero byte after it.
+func (t *diskTree) mountRecord() (record []byte) {
+	for _, at := range t.mounts {
+		record = append(append(record, at...), 0)
+	}
+	return record
+}
+
+// recordMounts saves the record of a tree that has been uploaded as m, if it has a mount point. It fails if one has gone meanwhile.
+func (a *Archive) recordMounts(ctx context.Context, t *diskTree, m *Manifest) error {
+	if len(t.mounts) == 0 {
+		return nil
+	}
+	for _, at := range t.mounts {
+		if !isMountPoint(t.onDisk(at)) {
+			return fmt.Errorf("the disk at %s was unmounted while the tree was being read, so no revision was saved", t.onDisk(at))
+		}
+	}
+	record := t.mountRecord()
+	_, _, err := hedge(ctx, &a.writes, mountNames(m), func(ctx context.Context, _ int, name string, _ func()) (*client.Block, error) {
+		if b := a.kept(ctx, a.chunks, name); b != nil && contentOf(b) == proof.ContentRoot(record) {
+			return b, nil
+		}
+		return a.put(ctx, a.chunks, name, record, client.PutOptions{})
+	})
+	return err
+}
+
+// mountsOf returns the mount points that a manifest's tree had. A record that a gap hides counts as none, so that an owner can go on after a loss.
+func (a *Archive) mountsOf(ctx context.Context, m *Manifest) ([]string, error) {
+	b, _, err := hedge(ctx, &a.reads, mountNames(m), func(ctx context.Context, _ int, name string, _ func()) (*client.Block, error) {
+		b, err := a.get(ctx, a.chunks, name, client.GetOptions{})
+		if errors.Is(err, client.ErrGap) {
+			err = client.ErrAbsent
+		}
+		return b, err
+	})
+	if errors.Is(err, client.ErrAbsent) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return strings.Split(string(bytes.TrimSuffix(b.Data, []byte{0})), "\x00"), nil
+}
