@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -147,6 +148,7 @@ func (t *diskTree) measure(ctx context.Context) (total Counts, err error) {
 	if t.lone == "" && isMountPoint(t.onDisk("")) {
 		t.mounts = append(t.mounts, "")
 	}
+	var unwatched error // it may pass, so bad input further on comes before it
 	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) error {
 		t.unkept.look(in.Name()+"/"+info.Name(), info, at)
 		if info.IsDir() || info.Mode().Type() == fs.ModeSymlink {
@@ -164,50 +166,44 @@ func (t *diskTree) measure(ctx context.Context) (total Counts, err error) {
 			return err
 		}
 		defer file.Close()
-		w, err := beginWatch(file, mapped)
-		if err != nil {
-			return err
+		if unwatched == nil {
+			var w *watch
+			if w, unwatched = beginWatch(file, mapped); unwatched == nil {
+				w.end()
+			}
 		}
-		w.end()
 		return context.Cause(ctx)
 	})
-	return total, err
+	return total, cmp.Or(err, unwatched)
 }
 
 // openToAdd is openFile for a file that is to be stored at a path. It refuses a secret.
 func openToAdd(in *os.Root, name, at string) (*os.File, fs.FileInfo, error) {
-	if err := refuseToken(name, at); err != nil {
+	if err := refuseSecret(name, at, nil); err != nil { // another user's token cannot be opened
 		return nil, nil, err
 	}
 	file, info, err := openFile(in, name)
 	if err != nil {
 		return nil, nil, err
-	} else if err := refuseKey(file, at); err != nil {
+	} else if err := refuseSecret(name, at, headOf(file)); err != nil {
 		file.Close()
 		return nil, nil, err
 	}
 	return file, info, nil
 }
 
-// refuseKey goes by a file's bytes, so it finds a copy of a key under any name.
-func refuseKey(file *os.File, at string) error {
-	var head [home.KeyHeadBytes]byte
-	if n, _ := file.ReadAt(head[:], 0); home.HoldsKey(head[:n]) {
-		return errSecret(at, "a secret key")
-	}
-	return nil
+// headOf returns as much of a file as shows whether it is a key.
+func headOf(file *os.File) []byte {
+	head := make([]byte, home.KeyHeadBytes)
+	n, _ := file.ReadAt(head, 0)
+	return head[:n]
 }
 
-// refuseToken goes by a file's name, since a token looks like any other text.
-func refuseToken(name, at string) error {
-	if name == home.TokenPath("") {
-		return errSecret(at, "a gateway's secret token")
+func refuseSecret(name, at string, head []byte) error {
+	if what := home.SecretIn(name, head); what != "" {
+		return fmt.Errorf("%w: %q is %s, and what is added is public for good; move it away or exclude it", client.ErrBadInput, at, what)
 	}
 	return nil
-}
-
-func errSecret(at, what string) error {
-	return fmt.Errorf("%w: %q is %s, and what is added is public for good; move it away or exclude it", client.ErrBadInput, at, what)
 }
 
 func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) error {

@@ -705,7 +705,7 @@ func (r *restorer) holdsKey(name string) bool {
 		return false
 	}
 	defer file.Close()
-	return refuseKey(file, name) != nil
+	return home.HoldsKey(headOf(file))
 }
 
 // nameRefusals are the ways in which disks refuse a name. The last is that of exFAT under FUSE.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -62,5 +63,22 @@ func TestAnotherProgramsKeyMakesNoHome(t *testing.T) {
 	out := t.TempDir()
 	for range 2 {
 		check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	}
+}
+
+func TestARestoreLeavesAHomesFilesAloneWhereNoKeyIsInSight(t *testing.T) {
+	if knownbug.Open(t, "archive-765", "(?s)floors is replaced.*log is replaced") {
+		return
+	}
+	a, _ := newArchive()
+	f, _ := add(t, a, treeOf(t, "floors", "log"), "tree")
+	keyless, peer, store := treeOf(t, "has-floors"), t.TempDir(), t.TempDir()
+	check(t, errors.Join(home.SetIdentity(peer, proof.NewSecret()), os.Symlink(store, home.StorePath(peer))))
+	for _, own := range [][2]string{{keyless, "floors"}, {store, "log"}} {
+		write(t, own[0]+"/"+own[1], []byte("the home's"))
+		err := f.Restore(t.Context(), own[0], RestoreOptions{})
+		if data, _ := os.ReadFile(own[0] + "/" + own[1]); string(data) != "the home's" {
+			t.Errorf("%s is replaced, and the restore gives %v", own[1], err)
+		}
 	}
 }

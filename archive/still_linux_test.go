@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -13,6 +15,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -86,7 +91,8 @@ func TestAMappedFileOnAnOverlayThatGoesBackAndForthIsNotSavedAsAMixture(t *testi
 	testOverlay(t, onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC))
 }
 
-func testOverlay(t *testing.T, dir string) {
+// overlayIn mounts an overlay whose layers are in dir, until the test ends.
+func overlayIn(t *testing.T, dir string) string {
 	for _, name := range []string{"lower", "upper", "work", "merged"} {
 		check(t, os.Mkdir(filepath.Join(dir, name), 0o755))
 	}
@@ -94,7 +100,12 @@ func testOverlay(t *testing.T, dir string) {
 	if err := unix.Mount("overlay", merged, "overlay", 0, fmt.Sprintf("lowerdir=%s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", dir)); err != nil {
 		t.Skip("it needs the right to mount an overlay: ", err)
 	}
-	defer unix.Unmount(merged, unix.MNT_DETACH)
+	t.Cleanup(func() { unix.Unmount(merged, unix.MNT_DETACH) })
+	return merged
+}
+
+func testOverlay(t *testing.T, dir string) {
+	merged := overlayIn(t, dir)
 	if savesMixture(t, merged) {
 		t.Errorf("in %s it was saved as it never was", dir)
 	}
@@ -194,5 +205,48 @@ func TestAFileThatIsOpenForWritingIsSavedOnlyWhileItIsIdle(t *testing.T) {
 	check(t, err)
 	if readStill(t, path, func() { file.Write(data); os.Chtimes(path, info.ModTime(), info.ModTime()) }) == nil {
 		t.Error("it was saved, though it was written during the reading")
+	}
+}
+
+func TestAHomeInMemoryIsRefusedForItsKeyThoughItIsInUse(t *testing.T) {
+	dir := onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC)
+	check(t, home.SetIdentity(dir, proof.NewSecret()))
+	floors, err := os.Create(home.FloorsPath(dir))
+	check(t, err)
+	defer floors.Close()
+	a, m := newArchive()
+	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{}); !errors.Is(err, client.ErrBadInput) {
+		t.Errorf("it gives %v", err)
+	}
+	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Exclude: []string{"*.key"}}); err == nil || m.puts > 0 {
+		t.Errorf("without the key it gives %v, after %d writes", err, m.puts)
+	}
+}
+
+func TestAnOwnerNoticesAnotherUsersMappingOnAnOverlayInMemory(t *testing.T) {
+	const owner, asOwner = 65534, "LANTERNPOST_TEST_WATCH_STDIN"
+	if os.Getenv(asOwner) != "" { // in a process of its own, since each can see its own mappings
+		check(t, unix.Setresuid(owner, owner, owner))
+		if _, err := beginWatch(os.Stdin, new(mappings)); err == nil {
+			t.Error("the mapped file passes for still")
+		}
+		return
+	} else if knownbug.Open(t, "archive-766", "the mapped file passes for still") {
+		return
+	}
+	path := overlayIn(t, onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC)) + "/flags"
+	write(t, path, noise(4096))
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	check(t, err)
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, errors.Join(err, file.Chown(owner, owner), file.Close()))
+	defer unix.Munmap(mapped)
+	file, err = os.Open(path)
+	check(t, err)
+	defer file.Close()
+	cmd := exec.Command("/proc/self/exe", "-test.run=^"+t.Name()+"$")
+	cmd.Env, cmd.Stdin = append(os.Environ(), asOwner+"=1"), file
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
 	}
 }

@@ -39,6 +39,8 @@ type Listing struct {
 
 	// Deleted has the blocks that are left out for a tombstone which is forked or unanchored, in the same order.
 	Deleted []Entry
+	// Written says that a block with the prefix was found after the start of the page, even if only a deleted one.
+	Written bool
 
 	// Caveat is what is not known about the page. With Unconfirmed or Gap it may lack
 	// blocks, or show old revisions or deleted blocks. Forked and Unanchored hold if they do for any of Entries or Deleted.
@@ -76,6 +78,7 @@ func (c *Client) List(ctx context.Context, o ListOptions) (_ *Listing, err error
 		}
 		listing.Entries, listing.Next = append(listing.Entries, s.entries...), s.through
 		listing.Deleted, listing.Caveat = append(listing.Deleted, s.deleted...), listing.Caveat.And(s.caveat)
+		listing.Written = listing.Written || s.written
 		if len(listing.Entries) > limit {
 			listing.Entries, listing.Next = listing.Entries[:limit], listing.Entries[limit-1].Name
 			break
@@ -105,6 +108,7 @@ type sweep struct {
 	through string  // as in a [catalogue.Page]
 	caveat  Caveat
 	heard   bool
+	written bool // as in a [Listing]
 }
 
 func (s *sweep) run() error {
@@ -210,7 +214,7 @@ func (s *sweep) read(name string) wire.Named {
 func (s *sweep) take(span proof.Prefix, route *wire.Route, page catalogue.Page) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heard = s.heard || page.Heard > 0
+	s.heard, s.written = s.heard || page.Heard > 0, s.written || len(page.Blocks) > 0
 	s.caveat = s.caveat.And(Caveat{Unconfirmed: !page.Confirmed, Gap: route != nil && route.Charter.Gap.Hides(proof.Revision{})})
 	if page.Through != "" {
 		s.through = min(cmp.Or(s.through, page.Through), page.Through)

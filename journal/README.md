@@ -99,6 +99,10 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
 - [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
 - [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
+- [archive-763](bugs/archive-763.md): A mirror of `:webdav:NAME/PATH` can switch to another folder
+- [archive-764](bugs/archive-764.md): `wget -r -c` takes an older listing of the same length for the newest
+- [archive-765](bugs/archive-765.md): `restore` can replace the files of a home whose key is not in sight
+- [archive-766](bugs/archive-766.md): On an overlay over tmpfs, `add` misses another user's mapping
 
 ### No bug
 
@@ -280,4 +284,7 @@ These were fixed after `df229703`:
 - [reads-627](bugs/reads-627.md): A read that raced a put over a tombstone was refused at once
 - [archive-628](bugs/archive-628.md): A `move` that mends a lost copy can leave the block on that old revision
 - [archive-625](bugs/archive-625.md): `add` saved an unmounted disk as a deletion unless its mount point was bare and untouched
+- [archive-760](bugs/archive-760.md): `put` published a home's secret key
+- [archive-761](bugs/archive-761.md): On tmpfs, `add` refused a running gateway's home with exit code 1
+- [archive-762](bugs/archive-762.md): A race to make a new home's key let its collection pass for empty
 - [stewards-629](bugs/stewards-629.md): A steward whose log of consensus could not be read spun, and ignored SIGTERM

@@ -49,6 +49,7 @@ func TestWithTheDefaults(t *testing.T) {
 	n := startNetwork(t, filepath.Join(os.Getenv("HOME"), ".lanternpost", "local"))
 	for name, test := range map[string]func(*testing.T, *network){
 		"scripts":                                    testScripts,
+		"no secret is put":                           testNoSecretIsPut,
 		"printed commands work":                      testPrintedCommands,
 		"gateway reads as HTTP does":                 testGatewayReads,
 		"gateway writes only if the condition holds": testGatewayConditions,

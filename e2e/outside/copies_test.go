@@ -433,3 +433,57 @@ func TestWgetWithSavedCookiesGetsAChangedFileAtOnce(t *testing.T) {
 	}
 	fetchWithSavedCookies(t, startNetwork(t, 7), 1)
 }
+
+func TestWgetWithSavedCookiesContinuesNoOtherVersion(t *testing.T) {
+	onlyIfLong(t)
+	n := startNetwork(t, 7)
+	for name, passOn := range map[string]func(*http.Request){"direct": asItIs, "cached": asACache} {
+		dir := texts{"jar": ""}.write(t)
+		jar := filepath.Join(dir, "jar")
+		address := n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
+			passOn(r)
+			gateway.ServeHTTP(w, r)
+		})
+		argv := []string{"wget", "-c", "--load-cookies", jar, "--save-cookies", jar, "--keep-session-cookies", "-P", dir, address + name + "/disk"}
+		n.addTree(t, texts{"disk": "AAAA"}.write(t), name)
+		must(t, runCopier(argv...))
+		must(t, os.Truncate(filepath.Join(dir, "disk"), 2))
+		n.addTree(t, texts{"disk": "BBBB"}.write(t), name)
+		if err := runCopier(argv...); err == nil && readTexts(t, dir)["disk"] == "AABB" {
+			t.Errorf("%s: wget succeeds, and has joined two versions", name)
+		}
+	}
+}
+
+func TestAMirrorWhoseURLIsTheCollectionKeepsToItsFolder(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.Open(t, "archive-763", "rclone succeeds, and the mirror has .*outer") {
+		return
+	}
+	n, want := startNetwork(t, 7), texts{"a": "inner"}
+	dir := t.TempDir()
+	argv := n.mirrorCommand(n.Gateway+n.files(), dir, t.TempDir())
+	argv[slices.Index(argv, ":webdav:")] += "films/2020/june"
+	n.addTree(t, texts{"june/a": "inner"}.write(t), "films/2020")
+	must(t, runCopier(argv...))
+	n.addTree(t, texts{"2020/june/b": "outer"}.write(t), "films")
+	err := runCopier(argv...)
+	if got := readTexts(t, dir); err == nil && !maps.Equal(got, want) {
+		t.Errorf("rclone succeeds, and the mirror has %v", got)
+	}
+}
+
+func TestWgetTakesNoOlderListingOfTheSameLengthForTheNewest(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.Open(t, "archive-764", "wget succeeds without the new file") {
+		return
+	}
+	n, dir := startNetwork(t, 7), t.TempDir()
+	argv := append(wgetCommand(n.Gateway+n.files()+"rows", dir, "-r"), "-c", "--reject", "*.tmp")
+	n.addTree(t, texts{"a.tmp": "x"}.write(t), "rows")
+	must(t, runCopier(argv...))
+	n.addTree(t, texts{"a.txt": "x"}.write(t), "rows")
+	if err := runCopier(argv...); err == nil && readTexts(t, dir)["a.txt"] != "x" {
+		t.Error("wget succeeds without the new file")
+	}
+}

@@ -8,7 +8,10 @@ Status: open.
 
 **Cause.** Such members answer just as they would if only the stewards had gone.
 
-**Fix.** None was tried. Members would have to say when they last held a lease, or their successors go on telling them of the later term.
+**Fix.** None can exist, short of doubting every move. Take two histories in which the same peers are cut off at the same moment. In one the stewards are lost just then. In the other they go on, write the term off, and are lost later.
+No message has crossed the cut, so the peers that `move` finds are in the same state in both, whatever they are made to record. The first is the ordinary loss of the stewards, in which `move` must exit with 0. So it does in the second.
+
+To have members say when they last held a lease does not help. That time is the same in both, and no age is safe, since the stewards can vote to `write-off` without waiting for the week. Successors that went on calling former members would narrow it, but only where they run and can reach them.
 
 **Cost.** None.
 

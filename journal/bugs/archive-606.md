@@ -9,6 +9,7 @@ Status: open.
 **Cause.** The request is the same as that of a resumed download whose range a cache has taken out.
 
 **Fix.** The refusal ends the cookie, so the next run works. To serve the first would join two versions behind a cache, which is worse.
+We tried a second cookie with a tab in its name, which would come back from a jar in another form and so show a new run. `wget` drops it, and the other odd cookies that we tried came back unchanged. Such a sign would not be enough either: behind a cache, a new run of `wget -c` with that jar sends the same request, and only the 412 keeps it from joining two versions. `TestWgetWithSavedCookiesContinuesNoOtherVersion` holds that.
 
 **Cost.** None so far.
 

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** Only the stewards were asked whether such a key has a collection.
 
-**Fix.** If they do not say, a block that the peers list shows it too.
+**Fix.** If they do not say, a block that the peers list shows it too, even a deleted one.
 
-**Cost.** The first such command waits for the stewards, and then asks every cohort. If all the blocks are deleted, it still exits with 4 unless it has `--collection`.
+**Cost.** The first such command waits for the stewards, and then asks every cohort.
 
-**Test.** `TestAnEarlyBackupOfAHomeReadsWhileTheStewardsAreDown` in `cmd/lanternpost`.
+**Test.** `TestAnEarlyBackupOfAHomeReadsWhileTheStewardsAreDown` and `TestAnEarlyBackupOfAHomeReadsADeletedBlockWhileTheStewardsAreDown` in `cmd/lanternpost`.

@@ -9,6 +9,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -77,6 +78,8 @@ func (cmd *putCommand) Run(g *globals) error {
 	}
 	if len(data) > proof.MaxBlockBytes {
 		return fmt.Errorf(`%w; "lanternpost add" stores a file of any size`, client.ErrTooLarge)
+	} else if what := home.SecretIn(home.RealPath(cmd.File), data); what != "" {
+		return badInput("%q is %s, and whoever can reach the network can read a block", cmd.File, what)
 	}
 	ctx := interruptible()
 	return g.connect(func(c *client.Client) error {

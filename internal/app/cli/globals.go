@@ -157,12 +157,12 @@ func (g *globals) connect(f func(*client.Client) error) error {
 	})
 }
 
-// hasBlocks reports whether the peers show a block of the collection, which proves without the stewards that it is registered.
+// hasBlocks reports whether the peers show a block of the collection, deleted or not, which proves without the stewards that it is registered.
 func (g *globals) hasBlocks(c *client.Client) bool {
 	ctx, cancel := g.bound(interruptible())
 	defer cancel()
 	page, err := c.List(ctx, client.ListOptions{Limit: 1})
-	return err == nil && len(page.Entries) > 0
+	return err == nil && page.Written
 }
 
 // dial is connect for work that needs nothing to be in the home's own collection.

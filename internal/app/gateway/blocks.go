@@ -13,6 +13,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -178,6 +179,8 @@ func readBody(r *http.Request) ([]byte, error) {
 		return nil, fmt.Errorf("%w: request body: %w", client.ErrBadInput, err)
 	} else if len(data) > proof.MaxBlockBytes {
 		return nil, client.ErrTooLarge
+	} else if what := home.SecretIn("", data); what != "" {
+		return nil, fmt.Errorf("%w: the body is %s, and whoever can reach the network can read a block", client.ErrBadInput, what)
 	}
 	return data, nil
 }

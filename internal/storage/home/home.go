@@ -137,8 +137,8 @@ func Identity(dir string) (proof.Secret, error) {
 			return proof.Secret{}, damaged(path, fs.ErrNotExist, remedy)
 		}
 	}
-	isNew, made := IsNew(dir), proof.NewSecret()
-	if isNew { // first, so that a failure leaves no key without its mark
+	made := proof.NewSecret()
+	if IsNew(dir) { // first, so that a failure leaves no key without its mark
 		if err := markVisitor(dir, made.Key()); err != nil {
 			return proof.Secret{}, err
 		}
@@ -150,10 +150,8 @@ func Identity(dir string) (proof.Secret, error) {
 	secret, err := parseKeyFile(file)
 	if err != nil {
 		return proof.Secret{}, damaged(path, err, "restore it from a backup")
-	} else if isNew { // another process may have come first, or marked a key that it did not get to keep
-		err = markVisitor(dir, secret.Key())
 	}
-	return secret, err
+	return secret, nil
 }
 
 // tracesOfKey returns those files of a home that a client, a peer, a steward or an inviter makes only after it has its key.
@@ -203,6 +201,18 @@ var keyHead = regexp.MustCompile(`^\W*` + keyLabel + `\s+[0-9a-fA-F]{64}`)
 
 // HoldsKey reports whether a file that begins with head is a home's secret key, under whatever name.
 func HoldsKey(head []byte) bool { return keyHead.Match(pasted.File(head)) }
+
+// SecretIn says which of a home's secrets a file is, if any. It knows a key by the bytes with which it begins,
+// and so under any name. It knows a token only by its name, since that looks like any other text.
+func SecretIn(path string, head []byte) string {
+	switch {
+	case filepath.Base(path) == TokenPath(""):
+		return "a gateway's secret token"
+	case HoldsKey(head[:min(len(head), KeyHeadBytes)]):
+		return "a secret key"
+	}
+	return ""
+}
 
 func parseKeyFile(file []byte) (proof.Secret, error) {
 	fields := strings.Fields(string(pasted.File(file)))
