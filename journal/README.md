@@ -97,6 +97,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [archive-600](bugs/archive-600.md): `wget -c` joins two versions of a file behind a caching proxy
 - [archive-601](bugs/archive-601.md): With `--reject`, `wget` skips files of a broken listing behind a caching proxy
 - [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
+- [outside-724](bugs/outside-724.md): `up` does not resume if a replaced steward is lost just after `df229703` has moved its port
 - [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
 - [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
 - [archive-763](bugs/archive-763.md): A mirror of `:webdav:NAME/PATH` can switch to another folder

@@ -9,7 +9,7 @@ Status: fixed. It was what [outside-622](outside-622.md) had left.
 **Cause.** `up` found a successor only by its address. `df229703` moves a port that is taken, and writes `layout.json` without the successor.
 
 **Fix.** `up` first looks for the key of the node's folder in each change of council, and goes by the address only if that is not there.
-A folder that is lost before any later release has resumed the network leaves neither to go by. `up` does not guess then, since the seat may be that of a steward that runs elsewhere; start the others by hand with `--without`.
+A folder that is lost before any later release has resumed the network leaves neither to go by, which is [outside-724](outside-724.md).
 
 **Cost.** None.
 

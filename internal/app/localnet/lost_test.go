@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -17,13 +18,33 @@ func TestAStewardThatWasReplacedIsMissedUnderItsNewKey(t *testing.T) {
 
 // Release df229703 moves a port that is taken, and writes the layout without the successor.
 func TestAStewardThatWasReplacedIsKnownAfterARollbackHasMovedItsPort(t *testing.T) {
-	replaceAndLoseASteward(t, func(n *Network) error {
-		defer n.ports.Release()
-		return errors.Join(n.take(n.All(Steward)[0].addrs()), n.saveLayout())
-	})
+	replaceAndLoseASteward(t, rollBack)
+}
+
+func TestAStewardThatWasReplacedIsMissedThoughItWasLostDuringARollback(t *testing.T) {
+	if knownbug.Open(t, "outside-724", "and not without the successor") {
+		return
+	}
+	n, successor := replaceASteward(t, rollBack)
+	loseSuccessor(t, n, successor)
+}
+
+func rollBack(n *Network) error {
+	defer n.ports.Release()
+	return errors.Join(n.take(n.All(Steward)[0].addrs()), n.saveLayout())
 }
 
 func replaceAndLoseASteward(t *testing.T, meanwhile func(*Network) error) {
+	n, successor := replaceASteward(t, meanwhile)
+	n = open(t, n.Dir)
+	if n.Close(); len(n.LostStewards) > 0 {
+		t.Errorf("%s is missed, though it has been replaced", n.LostStewards[0].Name)
+	}
+	loseSuccessor(t, n, successor)
+}
+
+// replaceASteward returns a closed network whose first steward has a new key, and whose port for consensus is taken.
+func replaceASteward(t *testing.T, meanwhile func(*Network) error) (*Network, proof.Key) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -48,14 +69,16 @@ func replaceAndLoseASteward(t *testing.T, meanwhile func(*Network) error) {
 
 	squatter, err := net.Listen("tcp", stewards[0].Consensus)
 	must(err)
-	defer squatter.Close()
+	t.Cleanup(func() { squatter.Close() })
 	must(meanwhile(n))
-	n = open(t, n.Dir)
-	if n.Close(); len(n.LostStewards) > 0 {
-		t.Errorf("%s is missed, though it has been replaced", n.LostStewards[0].Name)
+	return n, successor.Key()
+}
+
+func loseSuccessor(t *testing.T, n *Network, successor proof.Key) {
+	if err := os.RemoveAll(n.All(Steward)[0].Dir); err != nil {
+		t.Fatal(err)
 	}
-	must(os.RemoveAll(stewards[0].Dir))
-	if lost := open(t, n.Dir).LostStewards; len(lost) != 1 || lost[0].ID != successor.Key() {
+	if lost := open(t, n.Dir).LostStewards; len(lost) != 1 || lost[0].ID != successor {
 		t.Errorf("the others would go on without %+v, and not without the successor", lost)
 	}
 }
