@@ -26,8 +26,8 @@ var (
 )
 
 const (
-	// probeTime is how long nodes have to answer a probe. It covers three round trips across the world.
-	probeTime = time.Second
+	// Nodes have three round trips to answer a probe. The least covers three across the world, and the most three by two satellites.
+	leastProbeTime, mostProbeTime = time.Second, 6 * time.Second
 	// maxProbes bounds the cohorts that are being probed, or whose result is still kept.
 	maxProbes = 64
 )
@@ -51,16 +51,15 @@ type probe struct {
 // Finding the cause takes a probe, which is sent only once the call has failed or is about
 // to run out of time. The call never waits for it beyond the end of ctx.
 func (n *Network) diagnose(ctx context.Context, block *proof.BlockID) (explain func(*error)) {
-	var timer *time.Timer
+	stop := func() {}
 	var early atomic.Pointer[probe]
 	if deadline, ok := ctx.Deadline(); ok {
 		left := time.Until(deadline)
-		timer = time.AfterFunc(max(left-probeTime*5/4, left/2), func() { early.Store(n.probe(block)) })
+		delay := func(probeTime time.Duration) time.Duration { return max(left-probeTime*5/4, left/2) }
+		stop = afterRevised(delay(mostProbeTime), func() time.Duration { return delay(n.probeTime()) }, func() { early.Store(n.probe(block)) })
 	}
 	return func(err *error) {
-		if timer != nil {
-			timer.Stop()
-		}
+		stop()
 		// A cohort that says it is busy has named the cause, and a probe would add to its load.
 		if !errors.Is(*err, ErrRefused) && !errors.Is(*err, ErrUnknown) || errors.Is(*err, wire.ErrBusy) {
 			return
@@ -73,6 +72,26 @@ func (n *Network) diagnose(ctx context.Context, block *proof.BlockID) (explain f
 			*err = fmt.Errorf("%w. The cause is that %w", *err, cause)
 		}
 	}
+}
+
+func (n *Network) probeTime() time.Duration {
+	return min(max(3*n.line.Trip(), leastProbeTime), mostProbeTime)
+}
+
+// afterRevised calls f after a delay that is worked out only once the least has passed, since the round trip may be known by then.
+func afterRevised(least time.Duration, delay func() time.Duration, f func()) (stop func()) {
+	stopped := make(chan struct{})
+	timer := time.AfterFunc(least, func() {
+		select {
+		case <-time.After(delay() - least):
+			f()
+		case <-stopped:
+		}
+	})
+	return sync.OnceFunc(func() {
+		timer.Stop()
+		close(stopped)
+	})
 }
 
 // probe returns the recent probe of a block's cohort, and starts one if there is none. When there are
@@ -99,14 +118,15 @@ func (n *Network) probe(block *proof.BlockID) *probe {
 	}
 	ps.recent[charter] = p
 	go func() {
-		ctx, cancel := context.WithTimeout(n.background, probeTime)
+		ctx, cancel := context.WithCancel(n.background)
 		defer cancel()
+		defer afterRevised(leastProbeTime, n.probeTime, cancel)()
 		p.cause = n.surveyor().Diagnose(rpc.NewLink(ctx, n.wrap(n.node)), p.prefix.First(), members)
 		if mismatch := n.node.Mismatch(); mismatch != nil && errors.Is(p.cause, ErrOffline) {
 			p.cause = fmt.Errorf("nobody answers in a way that this program understands, so install the release that the network runs: %w", mismatch)
 		}
 		close(p.done)
-		time.AfterFunc(probeTime, func() {
+		time.AfterFunc(leastProbeTime, func() {
 			ps.mu.Lock()
 			defer ps.mu.Unlock()
 			delete(ps.recent, charter)

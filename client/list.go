@@ -202,7 +202,7 @@ func (s *sweep) ask(route *wire.Route) catalogue.Page {
 func (s *sweep) read(name string) wire.Named {
 	link, end := s.client.network.link(s.ctx)
 	defer end()
-	r, err := s.client.network.quorum.Read(link, quorum.Read{Block: proof.NewBlockID(s.client.collection, name), NoBytes: true})
+	r, err := s.client.network.quorum.Read(link, quorum.Read{Block: proof.NewBlockID(s.client.collection, name), NoBytes: true, ForList: true})
 	if err != nil {
 		return wire.Named{}
 	}

@@ -54,7 +54,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
 - [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count
 - [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
-- [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
@@ -62,11 +61,8 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
-- [reads-461](bugs/reads-461.md): On a line of 1 or 2 Mbit/s, `ls --blocks` leaves out many names, and exits with 9
-- [reads-462](bugs/reads-462.md): With a round trip of 1.2 s or more, reads are unconfirmed, or are refused as if nobody answered
 - [writes-463](bugs/writes-463.md): A near writer that keeps writing a block starves a distant one, whose `put` exits with 6
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
-- [reads-466](bugs/reads-466.md): During a long handover, a read of a deleted block is refused after 3 s, whatever `--timeout` says
 - [handover-522](bugs/handover-522.md): A gap is written off while members that returned just in time are being merged
 - [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
@@ -85,7 +81,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
 - [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
-- [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
 - [transport-100](bugs/transport-100.md): While mute addresses never stop coming, a dial that needs over a second can starve
 - [transport-131](bugs/transport-131.md): The first moment of a flood can evict an honest reader, and get it refused
@@ -199,6 +194,11 @@ These were fixed after `df229703`:
 - [archive-434](bugs/archive-434.md): `wget -c` failed on an unchanged `index.html`
 - [reads-370](bugs/reads-370.md): One member made a pruned revision look lost
 - [reads-371](bugs/reads-371.md): `ls --blocks` printed names that were never written
+- [reads-461](bugs/reads-461.md): On a line of 1 or 2 Mbit/s, `ls --blocks` leaves out many names, and exits with 9
+- [reads-462](bugs/reads-462.md): With a round trip of 1.2 s or more, reads are unconfirmed, or are refused as if nobody answered
+- [reads-466](bugs/reads-466.md): During a long handover, a read of a deleted block is refused after 3 s, whatever `--timeout` says
+- [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
+- [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored
 - [reads-452](bugs/reads-452.md): A read by number could call a stamped revision unanchored
 - [outside-453](bugs/outside-453.md): The dashboard showed the path of a gateway's home to anyone

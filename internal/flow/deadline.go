@@ -52,6 +52,8 @@ const (
 	promptAnswer = time.Second
 	// A line that has moved nothing for longer than lull has been idle.
 	lull = 100 * time.Millisecond
+	// The quickest answer stands for a line's round trip for tripMemory, as in BBR.
+	tripMemory = 10 * time.Second
 )
 
 // A Line is what a caller sees of its own line, from all its calls together. When long transfers
@@ -60,6 +62,8 @@ const (
 type Line struct {
 	mu             sync.Mutex
 	since, movedAt time.Time // bytes moved all that time, and no answer was prompt
+	trip           time.Duration
+	timedAt        time.Time
 }
 
 // Moved takes note that some call's bytes were moving from since until now.
@@ -74,11 +78,22 @@ func (l *Line) Moved(since, now time.Time) {
 
 // Answered takes note of an answer. A prompt one shows that the line is not clogged.
 func (l *Line) Answered(asked, now time.Time) {
-	if now.Sub(asked) < promptAnswer {
-		l.mu.Lock()
-		defer l.mu.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	took := now.Sub(asked)
+	if took < promptAnswer {
 		l.since = now
 	}
+	if took <= l.trip || now.Sub(l.timedAt) > tripMemory {
+		l.trip, l.timedAt = took, now
+	}
+}
+
+// Trip returns how long the quickest of the latest answers took, or zero if none has come. No node can raise it while others answer.
+func (l *Line) Trip() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.trip
 }
 
 // Clogged returns the latest time in which the line was busy and nothing got past. Every call is excused that time.

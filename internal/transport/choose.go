@@ -102,7 +102,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 	}
 	n.datagrams.Go(datagram.Request{
 		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
-		Trial: func() { n.tryStream(to) },
+		Trial: func(over func()) { n.tryStream(to, over) },
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.datagrams.Peers.Setbacks.Count(flow.Streamed)
@@ -122,15 +122,19 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 
 // tryStream finds out whether a node can be reached by stream. Any reply shows that, even a refusal.
 // The connection then serves the calls that turn to it.
-func (n *Node) tryStream(to proof.Contact) {
+func (n *Node) tryStream(to proof.Contact, over func()) {
 	asked := time.Now()
-	if p, err := newParcel(new(wire.Query)); err == nil {
-		n.sendFrame(to, keyOf(to, wire.Read), p, stallTimeout, nil, func(_ []byte, err error) {
-			if err == nil {
-				n.datagrams.Bypassed(asked)
-			}
-		})
+	p, err := newParcel(new(wire.Query))
+	if err != nil {
+		over()
+		return
 	}
+	n.sendFrame(to, keyOf(to, wire.Read), p, stallTimeout, nil, func(_ []byte, err error) {
+		if err == nil {
+			n.datagrams.Bypassed(asked)
+		}
+		over()
+	})
 }
 
 // wantsHead reports whether request is a query with a short reply, or a batch of those.
@@ -171,14 +175,14 @@ func isRound(request wire.Message) bool {
 	return rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request) || rpc.Is[*wire.Certify](request)
 }
 
-// wantsBytes reports whether the reply to a request may bring a block's bytes.
+// wantsBytes reports whether the reply to a request may bring a block's bytes, or a page of names, which can be as long.
 func wantsBytes(request wire.Message) bool {
 	switch m := request.(type) {
 	case *wire.Query:
 		return m.WithProof && m.MaxBytes > 0
 	case *wire.Fetch:
 		return m.MaxBytes > 0
-	case *wire.Guess, *wire.FetchPiece, *wire.FetchBytes, *wire.FetchPending, *wire.FetchPendingPiece, *wire.FetchBlocks, *wire.CopyPiece:
+	case *wire.Guess, *wire.FetchPiece, *wire.FetchBytes, *wire.FetchPending, *wire.FetchPendingPiece, *wire.FetchBlocks, *wire.CopyPiece, *wire.ListNames:
 		return true
 	}
 	return false

@@ -37,7 +37,7 @@ type Sample struct {
 	Path  []proof.Hash // the other half of each subtree that holds the leaf, from the root down
 	// Fetching says that the peer is still looking for a copy, which former members may have.
 	Fetching bool
-	// Former has, if it is not, those who have left its cohort so lately that they are not written off.
+	// Former has, if it lacks the bytes, those who have left its cohort so lately that they are not written off.
 	Former []proof.Contact
 }
 

@@ -1,15 +1,15 @@
 # reads-466: During a long handover, a read of a deleted block is refused after 3 s, whatever `--timeout` says
 
-Status: open. Listed as `disks/7`.
+Status: fixed. Listed as `disks/7`.
 
 **Found by.** An independent test of disks and leavers, on the real programs.
 
 **How it showed.** `get` exited with 4, while `get --strict` waited and exited with 3. That breaks P19 and P82.
 
-**Cause.** An unconfirmed tombstone is final after `tombstonePatience`, which is 2 s. A handover can wait out a lease of 25 s.
+**Cause.** An unconfirmed tombstone was final after 2 s. A handover can wait out a lease of 25 s.
 
-**Fix.** None has been tried. The read could go on while members are taking over. `TestAReadOfADeletedBlockWaitsOutAShortHandover` expects the present bound, and would change too.
+**Fix.** That limit is gone. The read goes on for as long as one of a name that was never written does. A log and a listing can use an unconfirmed tombstone, so they do not wait. `TestAReadOfADeletedBlockWaitsOutAShortHandover` expected the limit, and now expects the read to end exactly with its call if no term opens.
 
-**Cost.** None.
+**Cost.** With the stewards down, a read of a deleted block is refused after 10 s or its `--timeout`, where that took 2 s.
 
-**Test.** `TestAReadOfADeletedBlockWaitsForAHandoverAsLongAsItsCallerAllows` in `internal/protocol/quorum`.
+**Test.** `TestAReadOfADeletedBlockWaitsForAHandoverAsLongAsItsCallerAllows` and `TestTheLogOfADeletedBlockIsListedWhileNoTermIsOpen` in `internal/protocol/quorum`.

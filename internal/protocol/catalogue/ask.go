@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -14,7 +15,7 @@ const (
 	// patience is how long a member has to answer, not counting time in which bytes are moving.
 	// It is also how long members that are busy, or have yet to open their term, are asked again.
 	patience = 3 * time.Second
-	// longestWait ends a reply that only trickles in. A line of 1 Mbit/s carries five of the longest in it.
+	// longestWait ends the replies that only trickle in, once all who are awaited may be lying. A line of 1 Mbit/s carries five of the longest in it.
 	longestWait = 30 * time.Second
 	// longestIndexing ends the wait for members that keep having to begin their index again. The others keep what they have done.
 	longestIndexing = 5 * time.Minute
@@ -57,10 +58,15 @@ type poll struct {
 	progress func()
 	began    time.Time
 	movedAt  time.Time
+
+	queuedUntil time.Time // when more than f members were last unheard
 }
 
 type member struct {
-	asked    bool      // and has not answered
+	asked    bool // and has not answered
+	askedAt  time.Time
+	prompt   bool      // it has answered in a third of its time, so the caller's line is neither long nor full
+	retried  bool      // it has run out of time once, and has twice as long now
 	dueAt    time.Time // when to ask it again
 	indexing bool
 	listed   bool // the tally has been given a list of its
@@ -85,7 +91,10 @@ func (p *poll) count(is func(seat int) bool) (n int) {
 func (p *poll) gather() {
 	var graceEnds time.Time
 	for t := p.genesis.Threshold; p.link.Err() == nil; {
-		now, until := p.link.Now(), p.movedAt.Add(longestWait)
+		now, until := p.link.Now(), p.movedAt.Add(max(p.queuedUntil.Sub(p.movedAt), 0)+longestWait)
+		if p.count(p.isUnheard) > p.genesis.Faults() { // an honest reply is in line, and its request ends by itself if nothing moves
+			until = p.movedAt.Add(flow.LongestExcuse)
+		}
 		vouching := p.count(p.vouches)
 		hopeless := p.count(func(seat int) bool { return p.vouches(seat) || !p.members[seat].done }) < t
 		if graceEnds.IsZero() && vouching >= t {
@@ -103,8 +112,7 @@ func (p *poll) gather() {
 			case now.Sub(p.movedAt) > patience, !m.indexing && !m.dueAt.IsZero() && (vouching >= t || hopeless && m.listed):
 				m.done = vouching < t // one that is only not needed may yet be, if a list is set aside
 			case !now.Before(m.dueAt):
-				m.asked = true
-				p.link.Ask(p.route.Contact(seat), p.request, patience)
+				p.ask(seat, patience)
 			case m.dueAt.Before(until):
 				until = m.dueAt
 			}
@@ -118,9 +126,29 @@ func (p *poll) gather() {
 	}
 }
 
+func (p *poll) ask(seat int, timeout time.Duration) {
+	p.members[seat].asked, p.members[seat].askedAt = true, p.link.Now()
+	p.link.Ask(p.route.Contact(seat), p.request, timeout)
+}
+
+// isUnheard reports whether a member has yet to answer or fail for the first time.
+func (p *poll) isUnheard(seat int) bool { return p.members[seat].dueAt.IsZero() }
+
+func (p *poll) isPrompt(seat int) bool { return p.members[seat].prompt }
+
 func (p *poll) take(seat int, a rpc.Answer) {
-	m := &p.members[seat]
+	m, f := &p.members[seat], p.genesis.Faults()
+	if p.count(p.isUnheard) > f {
+		p.queuedUntil = p.link.Now()
+	}
 	list, err := rpc.As[*wire.Names](a)
+	took := p.link.Now().Sub(m.askedAt)
+	if errors.Is(err, rpc.ErrUnreachable) && took >= patience && !m.retried && p.count(p.isPrompt) <= f { // the fault may be the line's
+		m.retried = true
+		p.ask(seat, 2*patience)
+		return
+	}
+	m.prompt = m.prompt || err == nil && took < patience/3
 	m.asked, m.indexing, m.dueAt = false, err == nil && list.Indexing, p.link.Now().Add(pause)
 	switch {
 	case m.done: // its list was set aside meanwhile

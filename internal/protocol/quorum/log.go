@@ -31,7 +31,7 @@ type renewable interface{ Renew() }
 // Lost terms may have held more, after any revision that the gap hides.
 // It starts with a read, so that it heeds the floor and follows the cohort.
 func (c *Client) Log(link rpc.Link, block proof.BlockID, floor proof.Revision) ([]proof.Verified, proof.Gap, error) {
-	newest, err := c.Read(link, Read{Block: block, Floor: floor, NoBytes: true})
+	newest, err := c.Read(link, Read{Block: block, Floor: floor, NoBytes: true, ForList: true})
 	if err != nil {
 		return nil, proof.Gap{}, err
 	}

@@ -123,9 +123,6 @@ func TestANearWriterDoesNotStarveADistantOne(t *testing.T) {
 
 // A handover that needs a member that has crashed waits out a lease.
 func TestAReadOfADeletedBlockWaitsForAHandoverAsLongAsItsCallerAllows(t *testing.T) {
-	if knownbug.Open(t, "reads-466", "the read had a minute, and gave up after .*: <nil>") {
-		return
-	}
 	c := newLiveCohort(t)
 	c.saveTombstone(t)
 	began := c.now
@@ -146,9 +143,6 @@ func TestAReadOfADeletedBlockWaitsForAHandoverAsLongAsItsCallerAllows(t *testing
 
 // All the old members have left, and still run. Their successors have the proof, and have yet to fetch the bytes.
 func TestABlockIsReadWhileOnlyItsLeaversHaveTheBytes(t *testing.T) {
-	if knownbug.Open(t, "reads-460", "seven leavers have the bytes, .*nobody serves its bytes") {
-		return
-	}
 	net, data := prooftest.New(5, 7), []byte("first edition")
 	old, now := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
 	p := old.Commit("atlas", 1, data)

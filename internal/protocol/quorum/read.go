@@ -52,7 +52,7 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 	if err := r.heed(wire.Read); err != nil {
 		return Reading{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	for attempt, began := 0, link.Now(); ; attempt++ {
+	for attempt := 0; ; attempt++ {
 		if r.gather(); r.route == noRoute {
 			if err := r.settle(); err != nil {
 				return Reading{}, err
@@ -66,6 +66,7 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 			}
 			r.gather()
 		}
+		r.turnToLeavers()
 		r.backUp()
 		reading, final, err := r.conclude()
 		if err != nil && !r.Revision.IsZero() && !r.tally.Best().IsZero() { // whoever shows the proof may have missed a prune
@@ -87,7 +88,7 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		if !final && attempt == fallbackAttempt && r.fallBack() {
 			reading, final, err = r.conclude()
 		}
-		if err == nil && r.isUnconfirmedTombstone(reading) && link.Now().Sub(began) < tombstonePatience {
+		if err == nil && r.isUnconfirmedTombstone(reading) {
 			final = false
 		}
 		if final && err == nil {
@@ -104,14 +105,10 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 	}
 }
 
-// tombstonePatience outlasts the handover that follows a member's orderly restart. It is
-// no longer, because with the stewards down no term opens, and every read of a deleted block waits it out.
-const tombstonePatience = 2 * time.Second
-
 // isUnconfirmedTombstone reports whether a reading is of no use to its caller for now: there are no bytes to return, and "absent" has to be confirmed.
 func (r *read) isUnconfirmedTombstone(reading Reading) bool {
 	overtaken := r.tally.Best().Revision().After(reading.Revision())
-	return reading.Proof().Proposal.Deleted && r.Revision.IsZero() && !r.AnyHolder && (!r.confirmed() || overtaken)
+	return reading.Proof().Proposal.Deleted && r.Revision.IsZero() && !r.AnyHolder && !r.ForList && (!r.confirmed() || overtaken)
 }
 
 // A read schedules the questions of one Read. It gives the answers to its tally, which alone decides the result.
@@ -136,6 +133,8 @@ type read struct {
 	quickest   time.Duration // that of the first
 	pushes     int           // of read-repair, unanswered
 	handedOn   proof.Ref     // the last proof that it has sent to the members before concluding
+
+	leavers leavers
 
 	peeked *wire.Copy // whose bytes have come for PeekBytes, and match its proof
 

@@ -7,6 +7,7 @@ import (
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/quorum/tally"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -104,20 +105,24 @@ func (r *read) backUp() {
 
 // handOn sends a proof to the members that may lack it. It waits a while for so many answers that t have it.
 func (r *read) handOn(v proof.Verified, lacking []proof.Contact) {
-	request := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}
-	for _, member := range lacking {
-		r.link.Ask(member, request, callTimeout)
+	r.canvass(lacking, &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}, len(lacking)-(r.genesis.CohortSize-r.genesis.Threshold), func(rpc.Answer) bool { return true })
+}
+
+// canvass sends a short request to some peers. It waits a while for all to answer, or until enough of the answers count.
+func (r *read) canvass(peers []proof.Contact, request wire.Message, enough int, counts func(rpc.Answer) bool) {
+	for _, peer := range peers {
+		r.link.Ask(peer, request, callTimeout)
 	}
 	until := r.link.Now().Add(max(hearOut, 2*r.patience(new(source))))
-	for left := len(lacking); left > r.genesis.CohortSize-r.genesis.Threshold; {
+	for left := len(peers); left > 0 && enough > 0; {
 		a, ok := r.link.Next(until)
 		if !ok {
 			return
 		}
-		if a.Request == request {
-			left--
-		} else {
+		if a.Request != request {
 			r.take(a)
+		} else if left--; counts(a) {
+			enough--
 		}
 	}
 }

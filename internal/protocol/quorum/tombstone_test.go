@@ -6,6 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // An unconfirmed tombstone ends in a refusal, so every orderly restart of a member would otherwise cost some reads.
@@ -27,9 +28,29 @@ func TestAReadOfADeletedBlockWaitsOutAShortHandover(t *testing.T) {
 				respond(reply)
 			}
 		}
-		reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas")})
-		if took := c.now.Sub(began); err != nil || reading.Settled != settles || took > 3*time.Second {
+		link := c.link()
+		reading, err := c.client().Read(link, quorum.Read{Block: c.block("atlas")})
+		if took := c.now.Sub(began); err != nil || reading.Settled != settles || settles && took > 3*time.Second || !settles && !c.now.Equal(link.end) {
 			t.Errorf("with no term for %v, the read took %v, and is settled: %v; %v", closedFor, took, reading.Settled, err)
 		}
+	}
+}
+
+// A log begins with a read, which must leave it some time.
+func TestTheLogOfADeletedBlockIsListedWhileNoTermIsOpen(t *testing.T) {
+	c := newLiveCohort(t)
+	c.saveTombstone(t)
+	for seat := range c.members {
+		c.fronts[c.id(seat)] = func(_ wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			reply := honest()
+			if head, ok := reply.(*wire.Head); ok {
+				head.Open = false
+			}
+			respond(reply)
+		}
+	}
+	began := c.now
+	if log, _, err := c.client().Log(c.link(), c.block("atlas"), proof.Revision{}); len(log) == 0 || c.now.Sub(began) > 3*time.Second {
+		t.Errorf("%d revisions after %v: %v", len(log), c.now.Sub(began), err)
 	}
 }

@@ -32,11 +32,7 @@ func (r *Repairer) serveSample(m *wire.AskSample) (*wire.Sample, error) {
 	}
 	// A copy that has rotted here shows that the handover had brought it, so the peer is not merely behind.
 	rotted, err := r.cfg.Store.HasBytesAside(m.Ref)
-	sample := &wire.Sample{Fetching: r.wants(m.Ref) && !rotted && !r.hasWaited(m.Ref)}
-	if !sample.Fetching {
-		sample.Former = r.departedFrom(m.Ref.Block)
-	}
-	return sample, err
+	return &wire.Sample{Fetching: r.wants(m.Ref) && !rotted && !r.hasWaited(m.Ref), Former: r.departedFrom(m.Ref.Block)}, err
 }
 
 // isShown reports whether the first member that claims the i'th revision of the page gives a true sample of its bytes.

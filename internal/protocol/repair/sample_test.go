@@ -95,3 +95,15 @@ func TestAMemberWithNoCopyNamesThoseWhoHaveLeftUntilTheyAreWrittenOff(t *testing
 		t.Error("it names them for ever")
 	}
 }
+
+func TestAMemberThatIsStillFetchingNamesThoseWhoHaveLeft(t *testing.T) {
+	w, old := newWorld(t)
+	saved := w.commit("atlas", 1, 100, old[0])
+	old[0].dead = true
+	peers := w.rotate()
+	peers[0].give(withoutBytes(saved)...)
+	w.run(5 * time.Second)
+	if got := peers[0].sample(saved); !got.Fetching || len(got.Former) != len(old) {
+		t.Errorf("fetching is %v, and it names %d of %d", got.Fetching, len(got.Former), len(old))
+	}
+}

@@ -47,7 +47,7 @@ func (s Surveyor) Diagnose(link rpc.Link, block proof.BlockID, members []proof.C
 		}
 	}()
 	var answering, open int
-	for until := link.Now().Add(askTimeout); awaited > 0 || !anyone && link.Waiting() > 0; {
+	for until := link.Now().Add(2 * askTimeout); awaited > 0 || !anyone && link.Waiting() > 0; { // a cookie may take as long as the answer
 		a, ok := link.Next(until)
 		if !ok {
 			break

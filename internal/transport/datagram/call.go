@@ -254,7 +254,7 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	p.state, p.heard, p.cookie = up, now, a.cookie
 	c.noteHeard(now)
 	if !call.answered {
-		c.time(call, now)
+		c.time(call, a.kind == wait, now)
 	}
 	switch {
 	case call.Body == nil: // a probe
@@ -275,9 +275,12 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 // It counts all the same, or a path slower than the retries would never be timed.
 //
 // A client's reads keep its table of peers up to date, so a sample goes there only for want of a recent one.
-func (c *Client) time(call *call, now time.Time) {
+//
+// A server that stalls says to wait whenever it is asked again. That times only our own retries, and does not end its silence.
+func (c *Client) time(call *call, toldToWait bool, now time.Time) {
 	call.answered = true
-	if p := call.path; now.Sub(p.timed) >= timeEvery {
+	stalls := toldToWait && (call.retries > 0 || c.Peers.Get(call.path.ID).Silent)
+	if p := call.path; !stalls && now.Sub(p.timed) >= timeEvery {
 		call.trip = c.Peers.Answered(p.ID, call.asked, now).RTT
 		if p.timed.IsZero() { // the calls that left with this one were timed by a guess
 			for _, other := range p.untimed {
@@ -298,7 +301,9 @@ func (c *Client) repeat(call *call, now time.Time) effects {
 	if call.repeated || call.repeats >= maxRepeats+call.progress() { // beyond that it is left to the timer
 		return effects{}
 	}
-	call.repeats++
+	if call.repeats++; call.repeats == 1 { // the round trip for a cookie is progress, but a server can demand any number
+		call.deadline.Excuse(call.asked, now)
+	}
 	c.Peers.Setbacks.Count(flow.Challenged)
 	c.passRefused = c.passRefused || call.passed
 	call.repeated, call.retries = true, 0

@@ -53,8 +53,8 @@ type Request struct {
 	Moved func(since time.Time, bytes int)
 	Done  func(reply []byte, err error) // called once; must not block
 	// Trial, if set, is called when nothing at all answers. It is to try the target by stream, and call [Client.Bypassed] if that works.
-	// The call goes on meanwhile. It must not block.
-	Trial func()
+	// The call goes on meanwhile. It must not block, and must call over once, however the try ends.
+	Trial func(over func())
 
 	ping bool // see [Client.Ping]
 }
@@ -234,8 +234,8 @@ func (c *Client) tick() {
 			c.wakeAt(call.lookAt, now)
 			continue
 		}
-		if c.beginsTrial(call, now) {
-			todo = append(todo, effects{trial: call.Trial})
+		if c.beginsTrial(call, now) && call.Trial != nil {
+			todo = append(todo, effects{trial: call.trial()})
 		}
 		todo = append(todo, c.look(call, now))
 	}

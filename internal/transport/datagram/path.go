@@ -3,6 +3,7 @@ package datagram
 import (
 	"crypto/cipher"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
@@ -51,8 +52,9 @@ type path struct {
 	heard   time.Time // when it last answered, and cookie came
 	probed  time.Time
 	probing bool
-	failed  time.Time // when it was last given up
-	dialled time.Time // when it was last tried by stream, because nothing answered
+	failed  time.Time    // when it was last given up
+	dialled time.Time    // when it was last tried by stream, because nothing answered
+	trials  atomic.Int32 // such tries that are under way
 	cookie  cookie
 	calls   int       // in progress, but for those that are for bytes
 	flying  int       // the fragments that the shared window counts for its calls

@@ -75,6 +75,12 @@ func (c *Client) beginsTrial(call *call, now time.Time) bool {
 	return true
 }
 
+// trial returns the function that makes a call's trial, which counts as under way from now on.
+func (call *call) trial() func() {
+	call.path.trials.Add(1)
+	return func() { call.Trial(func() { call.path.trials.Add(-1) }) }
+}
+
 func (c *Client) severalAreSilent() bool {
 	silent := make(map[*path]bool)
 	for _, call := range c.calls {
@@ -88,9 +94,10 @@ func (c *Client) severalAreSilent() bool {
 }
 
 // seemsBlocked reports whether to give up the path of a call, which has not answered since it was last tried anew.
-// It is judged by the others. While none of those has answered, it is given up only once it has been dialled anyway.
+// It is judged by the others. While none of those has answered, it is given up only once it has been dialled anyway, and
+// that trial is over. The line may only be long, and a stream would then take several times as long again.
 func (c *Client) seemsBlocked(call *call, now time.Time) bool {
-	return (!c.heard.IsZero() || !call.path.dialled.IsZero()) && now.Sub(call.started) >= c.longSilence()
+	return (!c.heard.IsZero() || !call.path.dialled.IsZero() && call.path.trials.Load() == 0) && now.Sub(call.started) >= c.longSilence()
 }
 
 // Bypassed says that a request which was made at some time has been answered by stream. If the

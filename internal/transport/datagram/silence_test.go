@@ -91,3 +91,19 @@ func TestAClientThatHadNoDatagramsProbesAndTakesThemUpAgain(t *testing.T) {
 	}
 	mustGet(t, c, to, 1)
 }
+
+// From 1.5 s away, the first datagram is answered long before a stream has opened.
+func TestAPathIsKeptWhileItsTrialIsUnderWay(t *testing.T) {
+	c := silentCalls(1)
+	call, end := c.calls[0], func() {}
+	call.Trial = func(over func()) { end = over }
+	if !c.beginsTrial(call, epoch.Add(trialAfter)) {
+		t.Fatal("there is no trial")
+	}
+	if call.trial()(); c.seemsBlocked(call, epoch.Add(1400*time.Millisecond)) {
+		t.Error("the path is given up, though the stream has done no better")
+	}
+	if end(); !c.seemsBlocked(call, epoch.Add(1400*time.Millisecond)) {
+		t.Error("the path is kept after its trial")
+	}
+}

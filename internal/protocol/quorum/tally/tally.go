@@ -25,6 +25,7 @@ type Question struct {
 	NoBytes   bool           // the proof is enough
 	PeekBytes uint32         // with NoBytes, a block of at most this size is asked for along with its proof, but never waited for
 	AnyHolder bool           // the block never changes, so the first proven copy will do, though it cannot be called fresh
+	ForList   bool           // an unconfirmed tombstone is of as much use as any other revision, so the read does not wait for more
 	Patient   bool           // wait for an overloaded cohort, rather than be refused at once
 	Have      *wire.Copy     // what an earlier read returned; it saves fetching and hashing those bytes again
 

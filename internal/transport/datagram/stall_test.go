@@ -4,15 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/flow"
 )
 
 // The server never replies. It only tells the caller to wait, and so only when the request is repeated.
 func TestBeingToldToWaitDoesNotClearAMemberOfSilence(t *testing.T) {
-	if knownbug.OpenTimed(t, "transport-468", "a member that has never replied counts as answering") {
-		return
-	}
 	_, to := listen(t, newKeys(), loopback, func(*Call) {})
 	c := newClient(t)
 	c.Peers.Note(to.ID, func(p *flow.Peer) { p.Silent = true })

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -21,9 +20,6 @@ func (f farNodes) Go(_ proof.Contact, _ wire.Message, _ time.Duration, done func
 }
 
 func TestDistantNodesAreNotTakenForADeadLine(t *testing.T) {
-	if knownbug.OpenTimed(t, "reads-462", "every node answers within 1.5s, and the read gives") {
-		return
-	}
 	const trip = 1500 * time.Millisecond
 	n := prooftest.New(5, 7)
 	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(rpc.Caller) rpc.Caller { return farNodes{trip} }})

@@ -1,0 +1,54 @@
+package quorum_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
+)
+
+// Two members name a leaver that they have made up. Of the real ones, two are dead and two send wrong pieces.
+func TestALargeBlockComesFromItsLeaversWhateverLiarsName(t *testing.T) {
+	net, data := prooftest.New(5, 7), bytes.Repeat([]byte("atlas"), 100_000)
+	old, now, invented := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{}), proof.Contact{ID: proof.Key{9}}
+	p := old.Commit("atlas", 1, data)
+	link := rpctest.NewLink(net.Now.Std(), 10*time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		left := old.Charter.Seat(to.ID)
+		if to.ID == invented.ID {
+			t.Errorf("the invented peer is sent a %T", request)
+		} else if left >= 5 {
+			return nil, rpctest.Never
+		}
+		switch r := request.(type) {
+		case *wire.Locate:
+			return &wire.Located{Route: routeTo(now)}, hop
+		case *wire.Query:
+			standing := wire.Standing{Term: now.Charter.Term, Open: left < 0}
+			return &wire.Head{Standing: standing, Revision: p.Proposal.Revision, Hash: p.Proposal.Hash(), Size: p.Proposal.Size, Held: left >= 0, Copy: &wire.Copy{Proof: *p}}, hop
+		case *wire.AskSample:
+			if now.Charter.Seat(to.ID) < 2 {
+				return &wire.Sample{Former: slices.Repeat([]proof.Contact{invented}, 7)}, hop
+			}
+			return &wire.Sample{Fetching: true, Former: routeTo(old).Contacts()}, hop
+		case *wire.FetchPiece:
+			if left >= 2 {
+				return piece.Cut(&p.Proposal, data)[r.Index], hop
+			} else if left >= 0 {
+				return piece.Cut(&p.Proposal, make([]byte, len(data)))[r.Index], hop
+			}
+		}
+		return wire.Fail(wire.ErrMissing), hop
+	})
+	reader := quorum.NewClient(net.Verifier(), 8, nil)
+	_, _ = reader.Learn(routeTo(now))
+	if reading, err := reader.Read(link, quorum.Read{Block: p.Proposal.Block()}); err != nil || !bytes.Equal(reading.Bytes, data) || !reading.Fresh || reading.Kept {
+		t.Errorf("%d bytes, fresh %v, kept %v: %v", len(reading.Bytes), reading.Fresh, reading.Kept, err)
+	}
+}
