@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
@@ -50,6 +51,8 @@ const (
 // Members show the proof of each chunk, hash their copy, and send a sample of it. Only if
 // all that do so could be lying are they asked to send it whole. A compressed chunk is also read once,
 // since its proof does not show that it is the chunk.
+//
+// If a chunk is not found, the members that were not heard get one last question at the end. If any is back, the folder is searched once more.
 func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *client.Whereabouts) (*Holdings, error) {
 	parsed, err := ParseManifest(manifest.Data)
 	if errors.Is(err, ErrNewerFormat) {
@@ -57,9 +60,38 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 	} else if err != nil {
 		return nil, nil
 	}
+	h, unheard, err := a.searchFolder(ctx, l, name, manifest, parsed)
+	if err == nil && a.isAnyBack(ctx, l, unheard) {
+		h, _, err = a.searchFolder(ctx, l, name, manifest, parsed)
+	}
+	return h, err
+}
+
+// isAnyBack reports whether some member now answers for the block for which it was not heard. A question that fails leaves it unheard.
+func (a *Archive) isAnyBack(ctx context.Context, l Locator, unheard map[proof.Key]string) bool {
+	var back atomic.Bool
+	checks := newTransfers(ctx)
+	for _, name := range slices.Compact(slices.Sorted(maps.Values(unheard))) {
+		_ = checks.start(0, func(ctx context.Context) error {
+			ctx, cancel := client.WithTimeout(ctx, a.timeout)
+			defer cancel()
+			w, err := l.Where(ctx, name, client.WhereOptions{Expected: true, NoBytes: true, LeaveDoubt: true, AskSilent: true})
+			for peer, asked := range unheard {
+				if err == nil && asked == name && !slices.Contains(w.Unheard(), peer) {
+					back.Store(true)
+				}
+			}
+			return nil
+		})
+	}
+	return checks.finish(nil) == nil && back.Load()
+}
+
+// searchFolder goes through a folder once. For each member that was not heard, it also returns the name of a block that it may hold.
+func (a *Archive) searchFolder(ctx context.Context, l Locator, name string, manifest *client.Whereabouts, parsed Manifest) (*Holdings, map[proof.Key]string, error) {
 	s := &search{
 		archive: a, locator: l, checks: newTransfers(ctx),
-		users: make(map[ChunkID][]string), plights: make(map[ChunkID]plight), unheard: make(map[proof.Key]bool),
+		users: make(map[ChunkID][]string), plights: make(map[ChunkID]plight), unheard: make(map[proof.Key]string),
 		weakest: manifest,
 	}
 	named := make(map[string]plight)
@@ -93,7 +125,7 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 		err = w.below(m, m.Top())
 	}
 	if err := errors.Join(s.checks.finish(err), ctx.Err()); err != nil {
-		return nil, fmt.Errorf("where %q: %w", name, err)
+		return nil, nil, fmt.Errorf("where %q: %w", name, err)
 	}
 
 	h := &Holdings{Checked: len(s.users) + 1, Lost: []string{}, AtRisk: []string{}, Unknown: []string{}, Weakest: s.weakest, WeakestName: name}
@@ -114,7 +146,7 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 		list := lists[named[user]]
 		*list = append(*list, user)
 	}
-	return h, nil
+	return h, s.unheard, nil
 }
 
 // In the first format a few listings can stand for any number of long paths. This has room for some two million ordinary ones.
@@ -140,8 +172,8 @@ type search struct {
 	nameBytes int64                // that those take
 
 	mu        sync.Mutex
-	plights   map[ChunkID]plight // of each chunk that some member lacks
-	unheard   map[proof.Key]bool // the members that may hold a chunk that was not found
+	plights   map[ChunkID]plight   // of each chunk that some member lacks
+	unheard   map[proof.Key]string // the members that may hold a chunk that was not found, each with the name of one
 	weakest   *client.Whereabouts
 	weakestID ChunkID
 }
@@ -311,16 +343,17 @@ func (s *search) locate(id ChunkID, noBytes bool) (w *client.Whereabouts, err er
 func (s *search) noteUnheld(id ChunkID, w *client.Whereabouts, answers []*client.Whereabouts) {
 	// Each name has its own cohort. Once it is known where the chunk was saved, silence does not matter where t members vouch that it was not.
 	unused := func(a *client.Whereabouts) bool { return a.Revision.IsZero() && !a.Unconfirmed && !a.Gap }
-	if slices.ContainsFunc(answers, func(a *client.Whereabouts) bool { return !a.Revision.IsZero() }) {
-		answers = slices.DeleteFunc(answers, unused)
-	}
+	saved := slices.ContainsFunc(answers, func(a *client.Whereabouts) bool { return !a.Revision.IsZero() })
 	p := lost
-	for _, a := range answers {
+	for i, a := range answers {
+		if saved && unused(a) {
+			continue
+		}
 		if a.Unknown {
 			p = unknown
 		}
 		for _, peer := range a.Unheard() {
-			s.unheard[peer] = true
+			s.unheard[peer] = id.names()[i]
 		}
 	}
 	s.plights[id], w.Unknown = max(s.plights[id], p), p == unknown

@@ -44,11 +44,11 @@ A bug's name gives the area or the check in which it was found.
 Each file says what was tried, or that nothing was. [The README](../README.md#known-issues) lists the same bugs for users.
 
 - [writes-470](bugs/writes-470.md): Five bad members of seven can acknowledge a write and drop it
-- [repair-471](bugs/repair-471.md): Five bad members can have a former holder release the last copy, and then drop theirs
+- [repair-471](bugs/repair-471.md): Five bad members can have a holder that is leaving or short of room release the last copy, and then drop theirs
 - [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
 - [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
-- [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy, and can miss a holder that has been back for under a minute
+- [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy
 - [store-477](bugs/store-477.md): A store whose index was lost before its first upgrade can report a pruned revision as lost
 - [protocol-479](bugs/protocol-479.md): An exported proof becomes unanchored once its stewards have been replaced
 - [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
@@ -77,7 +77,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-12](bugs/writes-12.md): A silent member can hold up a prune behind a write that ran into the quota at only one or two members
 - [writes-43](bugs/writes-43.md): Two liars can lure a write that keeps losing races at one or two members
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
-- [store-487](bugs/store-487.md): After one failed sync a peer only reads, and `leave` waits, until it is restarted
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
 - [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
@@ -272,6 +271,11 @@ These were fixed after `df229703`:
 - [outside-605](bugs/outside-605.md): A copy of `up`'s folder started beside an older or suspended original
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another
 - [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
+- [repair-780](bugs/repair-780.md): A former holder that had no need to released the last copy on five receipts
+- [store-781](bugs/store-781.md): A peer reported a pruned revision as lost though its cohort knew of the prune
+- [verdict-782](bugs/verdict-782.md): `where` missed a holder that had been back for under a minute
+- [verdict-783](bugs/verdict-783.md): `loss` and `corruption` findings stayed open after the revision was mended or pruned
+- [store-487](bugs/store-487.md): `leave` did not end on a store that cannot write
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside
 - [archive-640](bugs/archive-640.md): `restore` replaced a home's own files

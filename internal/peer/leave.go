@@ -13,6 +13,7 @@ import (
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -77,9 +78,9 @@ func (p *Peer) noteCohorts(cohorts owed, save, warned bool) (_ owed, unsaved boo
 	return cohorts, err != nil
 }
 
-// isEmpty reports whether the peer has no seat, no revision and no vote left.
+// isEmpty reports whether the peer has no seat, no revision and no vote left, but for those that its disk would not remove.
 func (p *Peer) isEmpty() bool {
-	return p.agent.Left() && len(p.member.Routes()) == 0 && p.hasHandedOver()
+	return p.agent.Left() && len(p.member.Routes()) == 0 && (p.hasHandedOver() || p.protocol.Repairer.HasClearedAll())
 }
 
 // hasHandedOver reports whether the store has no revision and no vote left.
@@ -108,7 +109,8 @@ func (p *Peer) account(began proof.StoreID) error {
 	var doubts []string
 	doubt := func(format string, args ...any) { doubts = append(doubts, fmt.Sprintf(format, args...)) }
 	dir, id := home.StorePath(p.config.Dir), p.store.ID()
-	if err := p.store.Sync(); err != nil {
+	// A failed sync loses only what was never acknowledged, and leaves it in the index.
+	if err := p.store.Sync(); err != nil && !(errors.Is(err, seglog.ErrSync) && p.protocol.Repairer.HasClearedAll()) {
 		doubt("%s cannot be used: %v", dir, err)
 	}
 	const remedy = "if the disk that had it still exists, put it back, start the peer and leave again"

@@ -13,8 +13,7 @@ In the first, the store has already dropped revision 1 from its index. In the se
 Only the index told the two apart. Without it, either log has a proof with no bytes and no proven order, and a store that takes the first for a prune hides a true loss in the second. P76 forbids that too, and a false alarm is the lesser harm.
 
 The other members can tell only if more than f of them kept their indexes, since they have no order to show, and fewer could be lying. If they have not, the same argument holds for the whole cohort.
-Where they have, a peer could take their word. [store-130](store-130.md) built that for `move`, and it was deleted again. It was not tried for peers: it would be the only way in which a peer drops a proof for good without the owner's order.
-An independent review found that this holds within the store, and that the cure by the cohort is declined, not impossible.
+Where t of them have, a peer now takes their word: see [store-781](store-781.md). So this is left only where three members or more of a cohort do not know of the prune.
 
 **Cost.** None.
 

@@ -14,4 +14,4 @@ A store that is nearly full, or cannot save its index, still drops lists, since 
 
 **Cost.** About 100 bytes and twice the name on disk for each name that does not fit, and one more lookup in the index when a block leaves. A restart still reads the names from the log.
 
-**Test.** `TestListingOneCollectionDoesNotPushOutTheNamesOfAnother` and `TestNamesThatDoNotFitInMemoryAreListedAndLeaveWithTheirBlocks` in `internal/storage/store`. `TestNamesTakeBoundedMemoryAndAreNeverCutShort` now has a disk with no room, and also checks that the refusal ends.
+**Test.** `TestListingOneCollectionDoesNotPushOutTheNamesOfAnother` and `TestNamesThatDoNotFitInMemoryAreListedAndLeaveWithTheirBlocks` in `internal/storage/store`. The second also adds up the names that are in memory. `TestNamesTakeBoundedMemoryAndAreNeverCutShort` now has a disk with no room, and also checks that the refusal ends.

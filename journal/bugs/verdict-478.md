@@ -1,10 +1,10 @@
-# verdict-478: `where` counts a liar that borrows its sample as a copy, and can miss a holder that has been back for under a minute
+# verdict-478: `where` counts a liar that borrows its sample as a copy
 
 Status: open. Listed as `K15`.
 
 **Found by.** It was admitted before, and had no test.
 
-**How it showed.** A chunk with three copies is said to have four. That breaks P78. No test shows the missed holder, which [verdict-141](verdict-141.md) describes.
+**How it showed.** A chunk with three copies is said to have four. That breaks P78.
 
 **Cause.** A sample does not show who has the bytes.
 
@@ -13,8 +13,7 @@ Each reply depends only on the question, L's keys and the bytes, so the asker ge
 The second L is later by one read, which takes milliseconds near a holder. An honest member may be later by seconds, and [must still be counted](verdict-61.md). So `where` counts L in both runs or in neither.
 A fix needs each member to keep bytes of its own that it cannot quickly make from the others'. That is another format for every store, and repair from any one holder would have to pay for that slow step. It was not tried. A borrower never hides a loss, since it needs somebody to borrow from.
 
-The missed holder has a fix that was weighed and not taken: to ask each silent member again for every chunk that nobody else shows. A dead member would then cost 3 s for each lost chunk and each unused name, and one that returns just after its question would still be missed. Such a file is `unknown`, with that member named, and never `lost`.
-An independent review found that this holds for the borrower, and that one last question to each silent member would miss fewer holders.
+An independent review found that this holds. This entry also had a holder that was missed, which [verdict-782](verdict-782.md) has fixed.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Only the peer that made an unconfirmed allegation is reminded of it.
 
-**Fix.** A survey asks the members about each loss that the ledger has only as alleged, and that none of them reports. It lists the loss as resolved if more than f of them hold that revision. No rule of the ledger changes, so the allegation stays there until it makes way. One whose revision was pruned is still listed as open.
+**Fix.** A survey asks the members about each loss that the ledger has only as alleged, and that none of them reports. It lists the loss as resolved if more than f of them hold that revision. No rule of the ledger changes, so the allegation stays there until it makes way. [verdict-783](verdict-783.md) does the same for a revision that was pruned.
 
 **Cost.** One small question to each member for each such allegation, of which a peer can file 32.
 

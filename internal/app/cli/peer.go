@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/dashboard"
@@ -166,15 +167,38 @@ func runPeer(ctx context.Context, p *peer.Peer, dir string, leave <-chan os.Sign
 	err := p.Leave(running)
 	switch {
 	case err == nil:
-		err = errors.Join(home.NoteLeft(dir), removeIfThere(home.LeavingPath(dir)))
+		err = noteLeft(running, dir)
 	case errors.Is(err, peer.ErrUnaccounted):
 		err = errors.Join(err, durable.WriteFile(home.UnaccountedPath(dir), []byte(err.Error()), 0o644), removeIfThere(home.LeavingPath(dir)))
 	}
 	stop()
-	if runErr := <-ended; !errors.Is(runErr, context.Canceled) {
+	switch runErr := <-ended; {
+	case runErr == nil || errors.Is(runErr, context.Canceled):
+	case err == nil: // a supervisor would restart a peer that failed, and it would join again
+		warn("the peer has left, but did not stop cleanly: %v", runErr)
+	default:
 		err = errors.Join(err, runErr)
 	}
 	return err
+}
+
+// showLeftFor is many times the pause between two looks by a waiting "leave".
+const showLeftFor = 5 * time.Second
+
+// noteLeft tells "leave" that the peer has handed its data over. If the disk takes no note, only one that is waiting finds out.
+func noteLeft(ctx context.Context, dir string) error {
+	err := home.NoteLeft(dir)
+	if err == nil {
+		return removeIfThere(home.LeavingPath(dir))
+	}
+	stop, lockErr := home.ShowLeft(dir)
+	if lockErr != nil {
+		return errors.Join(err, lockErr)
+	}
+	defer stop()
+	warn("the peer has handed its data over, and its disk cannot note that: %v", err)
+	_ = pause(ctx, showLeftFor)
+	return nil
 }
 
 func removeIfThere(path string) error {
@@ -199,7 +223,9 @@ func (*leaveCommand) Run(ctx context.Context, g *globals) error {
 		}
 		warn("waiting while the peer hands its data over; it carries on if you stop waiting, and after a restart")
 	}
+	shown := false
 	for home.Holder(g.Home) != 0 {
+		shown = shown || home.ShowsLeft(g.Home)
 		if pause(ctx, pollInterval) != nil {
 			return errors.New("interrupted: the peer goes on leaving; keep its store until this command has succeeded")
 		}
@@ -207,7 +233,7 @@ func (*leaveCommand) Run(ctx context.Context, g *globals) error {
 	if why, err := os.ReadFile(home.UnaccountedPath(g.Home)); err == nil {
 		return fmt.Errorf("%s. It has stopped; do not wipe its disks", why)
 	}
-	if _, err := os.Stat(home.LeftPath(g.Home)); err != nil {
+	if _, err := os.Stat(home.LeftPath(g.Home)); err != nil && !shown {
 		return errors.New(`the peer is not running, and has not handed its data over; start it with "lanternpost peer" and try again`)
 	}
 	return g.print(map[string]bool{"left": true}, "the peer has handed its data over and stopped; %s may be deleted\n"+

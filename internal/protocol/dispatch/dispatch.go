@@ -116,7 +116,7 @@ func New(c Config) *Peer {
 		Self: id, Store: c.Store, Verifier: c.Verifier, Seats: p.Member, Findings: c.Findings,
 		Pacer: c.Pacer, Now: c.Now, Date: c.Date, Rand: c.Rand, Log: c.Log,
 		Bare: p.Agent.Bare, Arriving: p.Stage.Arriving, Predecessors: p.Member.Predecessors, Acknowledge: p.Member.Acknowledge,
-		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints,
+		AsStranger: c.AsStranger, Acquaintances: p.Agent.Known, Listed: p.Agent.Hints, Leaving: p.Agent.Leaving,
 		Locate: p.locate, Stamp: p.stamp, Accuse: p.Agent.Accuse, ReportFork: p.Agent.ReportFork, File: p.Agent.FileFindings,
 		Horizons: p.Agent.Horizons, ReportDated: p.Agent.ReportDated,
 		Learn: p.learn, FileFork: p.Agent.FileFork, FiledLosses: p.Agent.FiledLosses, EndLosses: p.Agent.EndLosses, SaveFindings: c.SaveFindings,

@@ -131,6 +131,9 @@ func (a *Agent) Leave() {
 	a.Nudge()
 }
 
+// Leaving reports whether Leave has been called.
+func (a *Agent) Leaving() bool { return a.leaving.Load() }
+
 // Left reports whether, after Leave, the ledger has taken note and has no seat left for the peer.
 func (a *Agent) Left() bool { return a.left.Load() }
 

@@ -255,7 +255,7 @@ func (r *Repairer) accuse(link rpc.Link, s *suspect) error {
 			return nil
 		}
 	}
-	asked := r.fetchOrders(link, s.member, []proof.BlockID{s.ref.Block})
+	asked := r.fetchOrders(link, s.member, []proof.BlockID{s.ref.Block}, nil)
 	p, err := r.cfg.Store.Proof(s.ref)
 	if gone(err) {
 		return nil

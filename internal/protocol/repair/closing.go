@@ -81,7 +81,7 @@ func (r *Repairer) borrowStamps(link rpc.Link, late []proof.Ref) (hopeless []pro
 				}
 				err := r.borrowFrom(link, member, refs)
 				if refs = r.stillUnstamped(refs); err == nil && len(refs) > 0 { // it has no stamp for what it has pruned, either
-					err = r.fetchOrders(link, member, blocksOf(refs))
+					err = r.fetchOrders(link, member, blocksOf(refs), nil)
 					refs = r.stillUnstamped(refs)
 				}
 				if silent[member.ID] = err != nil; err == nil {

@@ -74,6 +74,7 @@ func (r *Repairer) Fetch(link rpc.Link) (time.Duration, error) {
 	}
 	if s == nil || !s.running {
 		r.endLosses()
+		r.endCorruption()
 		r.reportHoles()
 	}
 	if s == nil {
@@ -221,8 +222,15 @@ func (r *Repairer) searchWhileFull(link rpc.Link, s *sweep, first *download, pag
 func (r *Repairer) timeMisses(s *sweep, d *download, page []store.Entry) {
 	d.surveyTheBusy(s.route, page)
 	r.noteWorked()
+	var overdue []store.Entry
 	for i, e := range page {
-		if r.wants(e.Ref) && !slices.Contains(d.dropped, e.Ref) && r.noteMissed(s, e.Ref, d.excuse(i)) && !r.isFound(e.Ref) {
+		if r.wants(e.Ref) && !slices.Contains(d.dropped, e.Ref) && r.noteMissed(s, e.Ref, d.excuse(i)) {
+			overdue = append(overdue, e)
+		}
+	}
+	r.dropHalfPruned(d.link, s.route, overdue)
+	for _, e := range overdue {
+		if r.wants(e.Ref) && !r.isFound(e.Ref) {
 			lost := r.reportMissing(e.Ref)
 			s.overflows = s.overflows || lost && !r.cfg.Findings.Names(findings.Finding{Kind: findings.Loss, Ref: e.Ref})
 		}

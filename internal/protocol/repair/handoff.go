@@ -30,13 +30,18 @@ type handoff struct {
 	awaited []proof.Key
 	patient bool // the wait for the cohort as a whole goes on, so all are awaited
 
+	unhurried bool // the holder is staying and has room, so every member must answer, awaited or not
+	refuted   bool // a challenge has not borne out the survey
+	sparing   bool // one has lately failed so, and a liar is not to have the cohort reread its copies in every sweep for ever
+
 	asked   []proof.Contact // the members that are surveyed
 	members []surveyed      // those that answered under route's term
 	takers  []*taker        // those that have been offered something
 	orders  []store.Entry   // that have just been fetched, and have pruned a part of the page
 	rest    time.Duration   // that the pacer wants after checking their receipts
 
-	unstored bool // a member has given the proof of a stray proposal, and the store has not taken it
+	unstored bool              // a member has given the proof of a stray proposal, and the store has not taken it
+	shown    []*proof.Proposal // of all the true proofs that the store has not taken, orders included
 }
 
 type surveyed struct {
@@ -173,8 +178,13 @@ func (h *handoff) awaitedSay(members []surveyed, i int, answers ...wire.Custody)
 }
 
 func (h *handoff) allAwaited(answered func(proof.Key) bool) bool {
-	return !slices.ContainsFunc(h.awaited, func(id proof.Key) bool { return !answered(id) })
+	return !slices.ContainsFunc(h.route.Charter.Members, func(m proof.Member) bool {
+		return (h.unhurried || slices.Contains(h.awaited, m.ID)) && !answered(m.ID)
+	})
 }
+
+// isPastWait reports whether t receipts would do by now, if the holder were in a hurry.
+func (h *handoff) isPastWait() bool { return h.unhurried && len(h.awaited) == 0 }
 
 // says reports whether one member gave one of some answers for the i'th holding of a survey.
 func says(members []surveyed, id proof.Key, i int, answers ...wire.Custody) bool {
@@ -212,7 +222,7 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 		h.fetchOrders(entries)
 	}
 	h.noteOrders(pruned)
-	if len(m.Holdings) == 0 {
+	if len(m.Holdings) == 0 || h.sparing {
 		return nil
 	}
 	given, _ := h.receipts(m)
@@ -223,6 +233,8 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 		answered := func(id proof.Key) bool { return proved[id] || says(h.members, id, places[i], wire.Pruned) }
 		if open >= t && h.allAwaited(answered) {
 			safe = append(safe, asked.Ref)
+		} else if proved != nil { // or else it is this peer that could not read the copy
+			h.refuted = true
 		}
 	}
 	h.rest = h.r.cfg.Pacer.Worked(start, h.r.cfg.Now())
@@ -331,17 +343,23 @@ func (h *handoff) fetchOrders(entries []store.Entry) {
 		if len(blocks) == 0 {
 			return
 		}
-		_ = h.r.fetchOrders(h.link, member.Contact, blocks) // the next may have them
+		_ = h.r.fetchOrders(h.link, member.Contact, blocks, h.noteShown) // the next may have them
 	}
 }
 
+func (h *handoff) noteShown(p *proof.Proposal) { h.shown = append(h.shown, p) }
+
 // fetchOrders asks a peer for the orders to prune some blocks. An order is a
 // revision, and so is judged by the one rule. The store then drops what it prunes.
-func (r *Repairer) fetchOrders(link rpc.Link, from proof.Contact, blocks []proof.BlockID) error {
+// If unstored is set, it is given each true order that the store does not take, and that is no error.
+func (r *Repairer) fetchOrders(link rpc.Link, from proof.Contact, blocks []proof.BlockID, unstored func(*proof.Proposal)) error {
 	orders, err := rpc.Call[*wire.Proofs](link, from, &wire.FetchOrders{Blocks: blocks}, callTimeout)
 	for i := 0; err == nil && i < len(orders.Proofs); i++ {
 		if p := &orders.Proofs[i]; slices.Contains(blocks, p.Proposal.Block()) {
-			_, err = r.accept(p, nil, false)
+			if _, err = r.accept(p, nil, false); unstored != nil && isUnstored(err) {
+				unstored(&p.Proposal)
+				err = nil
+			}
 			r.Blame(from.ID, p.Proposal.Ref(), err)
 		}
 	}
@@ -354,7 +372,7 @@ func (h *handoff) goodReceipts(m *wire.Challenge, i int, given map[proof.Key]*wi
 	var bytes []byte
 	if asked.Bytes {
 		var err error
-		if bytes, err = h.r.Bytes(asked.Ref); err != nil {
+		if bytes, err = h.bytesOf(asked.Ref); err != nil {
 			return nil, 0
 		}
 		defer pool.Put(bytes)

@@ -34,6 +34,19 @@ func (r *Repairer) endLosses() {
 	}
 }
 
+// endCorruption closes this peer's reports of damaged copies that repair will never replace, because they have been pruned or released.
+func (r *Repairer) endCorruption() {
+	for _, f := range r.cfg.Findings.Open(findings.Corruption) {
+		if f.Ref.IsZero() {
+			continue
+		}
+		pruned, _ := r.cfg.Store.Pruned(f.Ref)
+		if pruned || r.isReleased(f.Ref) && !slices.Contains(r.cfg.Store.Lost(proof.Prefix{}), f.Ref) {
+			r.cfg.Findings.Resolve(f)
+		}
+	}
+}
+
 // endPruned closes this peer's reports of unanchored revisions that have been pruned since, and that nobody can now be served.
 func (r *Repairer) endPruned() {
 	for _, f := range r.cfg.Findings.Open(findings.Unanchored) {

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"errors"
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/wire"
@@ -37,7 +36,7 @@ func (h *handoff) askAndAdopt(m *wire.Survey) []surveyed {
 	for _, member := range members {
 		var claimed []proof.Ref
 		for i, asked := range m.Holdings {
-			if member.Custody[i] == wire.Has && !h.r.hasProof(asked.Ref) {
+			if member.Custody[i] == wire.Has && !h.r.hasProof(asked.Ref) && !h.isCleared(asked.Ref) {
 				claimed = append(claimed, asked.Ref)
 			}
 		}
@@ -91,9 +90,11 @@ func (h *handoff) adopt(from proof.Contact, refs []proof.Ref) {
 				return
 			}
 			// As in a handover, a full store takes the proof too, or it could never get rid of the bytes.
-			if _, err := h.r.accept(&m.Proofs[i], nil, true); err != nil {
+			if _, err := h.r.accept(&m.Proofs[i], nil, true); isUnstored(err) {
+				h.unstored = true
+				h.noteShown(&m.Proofs[i].Proposal)
+			} else if err != nil {
 				h.r.Blame(from.ID, ref, err)
-				h.unstored = h.unstored || !errors.Is(err, wire.ErrInvalid) && !gone(err)
 				return
 			}
 		}

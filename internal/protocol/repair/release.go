@@ -18,6 +18,7 @@ import (
 // A member that does not take a copy may be slow, busy, full or away, and the only honest one. It may also be a liar who never will.
 // So it holds up a release for maxTries sweeps after the grace, or after it was seated. With the public timers, those outlast the stewards' wait for a silent
 // member, and fill one whose line has an eighth of 1 Mbit/s to spare. A peer that restarts too often to finish them stops waiting after maxPatience graces.
+// The end of the wait matters only to a holder that is leaving or short of room. Any other keeps a copy until every member has answered for it.
 const maxTries, maxPatience = 8, 4
 
 type releaser struct {
@@ -93,6 +94,7 @@ func (r *Repairer) noteSeats() {
 // takeSeated returns the seats that the peer has had since the last round, which may have come and gone while that ran.
 func (r *Repairer) takeSeated() []*wire.Route {
 	routes := r.seated.Values(2 * wire.MaxSeats)
+	r.undropped.forgetSeated(routes)
 	for _, route := range routes {
 		r.seated.Delete(route.Charter.Prefix)
 	}
@@ -170,6 +172,9 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		h.survey()
 	}
 	safe := append(h.challenge(), h.turnedAway()...)
+	if h.refuted && h.isPastWait() {
+		g.refuted = r.cfg.Now()
+	}
 	safe = append(safe, h.challengeOrders()...)
 	safe = h.withoutUnread(safe, append(unread, h.noteUnread(g)...))
 	h.fetchAside()
@@ -188,6 +193,7 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 			safe = append(safe, unproven...)
 		}
 	}
+	safe = append(safe, h.clearUnstored()...)
 	g.going = g.going || !h.patient && len(safe) > 0
 	if regained, err := r.waitForRegained(); regained || err != nil {
 		return err
@@ -208,6 +214,8 @@ func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
 			h.awaited = append(h.awaited, m.ID)
 		}
 	}
+	h.unhurried = !r.cfg.Leaving() && r.cfg.Store.HasRoomToSpare()
+	h.sparing = h.isPastWait() && r.cfg.Now().Sub(g.refuted) < length
 	h.asked = r.worthAsking(h)
 	h.survey()
 	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off
@@ -244,6 +252,23 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 	if err != nil || newest.Charter.Term != route.Charter.Term {
 		return err
 	}
+	vouched := make(map[proof.Ref]store.Entry, len(page))
+	for _, e := range page {
+		vouched[e.Ref] = e
+	}
+	if err = r.remove(route, refs, vouched); err == nil || !r.leavesUnwritable() {
+		return err
+	}
+	for _, ref := range refs {
+		if !route.Charter.Gap.Hides(ref.Revision) || r.cfg.Store.SetAsideIfDoubted(ref) == nil {
+			r.undropped.add(ref, vouched[ref])
+		}
+	}
+	return nil
+}
+
+// remove takes copies out of the store for good, unless they have changed since they were vouched for.
+func (r *Repairer) remove(route *wire.Route, refs []proof.Ref, vouched map[proof.Ref]store.Entry) error {
 	r.cfg.Store.MakeRoomToRemove()
 	if err := r.noteRelease(route.Charter.Prefix, route.Charter.Term); err != nil {
 		return err
@@ -252,10 +277,6 @@ func (r *Repairer) drop(link rpc.Link, route *wire.Route, refs []proof.Ref, page
 		if err := r.cfg.Store.NoteDropped(route.Charter.Prefix, route.Charter.Term); err != nil {
 			return err
 		}
-	}
-	vouched := make(map[proof.Ref]store.Entry, len(page))
-	for _, e := range page {
-		vouched[e.Ref] = e
 	}
 	for _, ref := range refs {
 		unseated := func() bool {

@@ -84,6 +84,8 @@ type Config struct {
 	Predecessors func(*wire.Route) []*wire.Route
 	// Bare reports whether a member stands in for one that is expected back, and so fetches no bytes for a seat.
 	Bare func(prefix proof.Prefix, member proof.Key) bool
+	// Leaving reports whether the peer has been told to leave.
+	Leaving func() bool
 	// AsStranger calls f with a link on which this peer has a new identity, and perhaps a reader's pass.
 	AsStranger func(link rpc.Link, withPass bool, f func(rpc.Link))
 	// Acquaintances returns, in a new slice, some peers that may be witnesses of audits.
@@ -133,6 +135,9 @@ func (c *Config) fillDefaults() {
 	}
 	if c.Bare == nil {
 		c.Bare = func(proof.Prefix, proof.Key) bool { return false }
+	}
+	if c.Leaving == nil {
+		c.Leaving = func() bool { return false }
 	}
 	if c.AsStranger == nil {
 		c.AsStranger = func(link rpc.Link, _ bool, f func(rpc.Link)) { f(link) }
@@ -208,6 +213,7 @@ type Repairer struct {
 	errands    errands
 	takeovers  takeovers
 	custody    custody
+	undropped  undropped
 	former     formerHolders
 	unfinished unfinished
 	health     *flow.Peers                               // who has let a download down lately

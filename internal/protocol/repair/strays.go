@@ -45,13 +45,15 @@ func (r *Repairer) nextListedBlock(after proof.Ref) (block proof.BlockID, found 
 	if err != nil {
 		return block, false, err
 	}
-	var pendings []proof.Proposal
+	var pendings []proof.Ref // from the index alone, so that one that cannot be read holds up no other stray
+
 	if r.cfg.Store.Usage().Pendings > 0 { // to find none, the index steps over every one that there has been
-		pendings, err = r.cfg.Store.Pendings(proof.Prefix{}, after.Block, math.MaxUint64, 1)
+		past := proof.Ref{Block: after.Block, Revision: proof.Revision{Term: math.MaxUint64, Seq: math.MaxUint64}}
+		pendings, err = r.cfg.Store.PendingAfter(proof.Prefix{}, past, math.MaxUint64, 1)
 	}
 	switch {
-	case len(pendings) > 0 && (len(entries) == 0 || pendings[0].Block().Compare(entries[0].Block) < 0):
-		return pendings[0].Block(), true, nil
+	case len(pendings) > 0 && (len(entries) == 0 || pendings[0].Block.Compare(entries[0].Block) < 0):
+		return pendings[0].Block, true, nil
 	case len(entries) > 0 && err == nil:
 		return entries[0].Block, true, nil
 	}
@@ -91,6 +93,8 @@ type grace struct {
 	spent  proof.Term    // the term in which the holder has stopped waiting for the last members, if it has
 	waits  waits         // for each member, which may outlast the one for the cohort
 	going  bool          // copies have gone since the wait ended
+
+	refuted time.Time // when a member last claimed a copy after the wait, and gave no receipt
 
 	renewed   bool // the wait has begun again for a copy that could not be read, and no whole sweep has come after it
 	unawaited bool // no page of this sweep has waited for a member

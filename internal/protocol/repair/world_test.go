@@ -53,6 +53,8 @@ type peer struct {
 	due   [certify + 1]time.Time // for each job
 
 	dead, closed bool
+	staying      bool // otherwise it releases as a leaver does, which is the harder case
+	options      store.Options
 	knows        *wire.Route                             // if it has not heard of the newest
 	lie          func(request wire.Message) wire.Message // nil for the honest reply
 }
@@ -94,12 +96,13 @@ func (w *world) rotate(members ...*peer) []*peer {
 func (p *peer) start() {
 	var seed [32]byte
 	p.random.Read(seed[:])
-	p.store, p.book, p.due = p.disk.Open(), cmp.Or(p.book, new(findings.Book)), [certify + 1]time.Time{}
+	p.store, p.book, p.due = must(p.disk.OpenWith(p.options)), cmp.Or(p.book, new(findings.Book)), [certify + 1]time.Time{}
 	p.Repairer = New(Config{
 		Self: p.id, Store: p.store, Verifier: p.Verifier(), Seats: p, Findings: p.book,
 		Now: func() time.Time { return p.now }, Rand: rand.NewChaCha8(seed),
 		Locate:       func(rpc.Link, proof.BlockID) (*wire.Route, error) { return cmp.Or(p.knows, p.route), nil },
 		Listed:       func(proof.BlockID) []proof.Contact { return p.route.Contacts() },
+		Leaving:      func() bool { return !p.staying },
 		Stamp:        p.stampBatch,
 		Acknowledge:  p.acknowledge,
 		Predecessors: func(*wire.Route) []*wire.Route { return p.past },

@@ -36,7 +36,7 @@ func (s *Finder) askForSample(p *poller, member proof.Contact, sh showing, take 
 
 // askFormer returns those of the former members that the present ones name who do not deny that they have a revision.
 // A silent holder soon loses its seat, and that makes its silence prove no more than it did. Each is waited for once in a while.
-func (s *Finder) askFormer(link rpc.Link, route *wire.Route, ref proof.Ref, shown []showing) (former []Missing) {
+func (s *Finder) askFormer(link rpc.Link, route *wire.Route, ref proof.Ref, shown []showing, askSilent bool) (former []Missing) {
 	var named []proof.Contact
 	for _, sh := range shown {
 		if sh.sample != nil && sh.proven.Ref() == ref {
@@ -49,12 +49,14 @@ func (s *Finder) askFormer(link rpc.Link, route *wire.Route, ref proof.Ref, show
 	}
 	named = slices.DeleteFunc(members(nil, named), func(c proof.Contact) bool { return route.Charter.Seat(c.ID) >= 0 })
 	for _, peer := range named {
-		if at, failed := s.failed.Load(peer.ID); failed && link.Now().Sub(at.(time.Time)) < silentPause {
+		if at, failed := s.failed.Load(peer.ID); failed && !askSilent && link.Now().Sub(at.(time.Time)) < silentPause {
 			continue
 		}
 		p.ask(peer, s.sampleRequest(peer.ID, ref), shortLimit, func(a rpc.Answer) {
 			if said[peer.ID], _ = rpc.As[*wire.Sample](a); errors.Is(a.Err, rpc.ErrUnreachable) {
 				s.failed.Store(peer.ID, link.Now())
+			} else if _, failed := s.failed.Load(peer.ID); failed {
+				s.failed.Store(peer.ID, time.Time{}) // so that it is asked about other blocks at once
 			}
 		})
 	}

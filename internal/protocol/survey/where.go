@@ -82,6 +82,9 @@ type WhereOptions struct {
 	LeaveDoubt bool
 	// Expected says that the block is known to exist, so that finding no holder is an answer and not an error.
 	Expected bool
+	// AskSilent asks even the members that were silent a moment ago, if no other holds the block. It finds a holder that has just come back.
+	// It is off because each dead member then costs 3 s. Set it for one last question at the end of a search. See journal/bugs/verdict-782.md.
+	AskSilent bool
 }
 
 // A Finder finds the holders of blocks. It looks up each cohort once, and waits once for each peer
@@ -126,9 +129,9 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	if !o.NoBytes {
 		query.MaxBytes = proof.MaxBlockBytes
 	}
-	shown := s.inspect(link, route, query, floor)
+	shown := s.inspect(link, route, query, floor, o.AskSilent)
 	if newer := s.follow(link, route, block, shown); newer != nil {
-		route, shown = newer, s.inspect(link, newer, query, floor)
+		route, shown = newer, s.inspect(link, newer, query, floor, o.AskSilent)
 	}
 	for _, sh := range shown {
 		best = higher(best, sh.best)
@@ -170,7 +173,7 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	}
 	faults := s.Verifier.Genesis().Faults()
 	if len(w.Holders) == 0 {
-		w.Former = s.askFormer(link, route, newest, shown)
+		w.Former = s.askFormer(link, route, newest, shown, o.AskSilent)
 	}
 	w.Unknown = len(w.Holders) == 0 && (len(w.Unheard()) > 0 || route.Charter.Incomplete())
 	w.CutShort = givenUp > faults || interrupted && len(w.Holders) == 0
@@ -248,7 +251,7 @@ const silentPause = time.Minute
 
 // inspect returns what each seat shows. Only if no other holds the block does it ask
 // the members that have been too slow before, those that were silent a while ago, and once more those that say that they are busy.
-func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query, floor proof.Revision) []showing {
+func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query, floor proof.Revision, askSilent bool) []showing {
 	shown := make([]showing, len(route.Addrs))
 	var seats, spared, silent []int
 	for i, member := range route.Charter.Members {
@@ -256,7 +259,7 @@ func (s *Finder) inspect(link rpc.Link, route *wire.Route, query wire.Query, flo
 			shown[i].err, spared = errTooSlow, append(spared, i)
 		} else if alive, asked := s.alive.Load(member.ID); asked && alive == false {
 			shown[i].err = rpc.ErrUnreachable
-			if at, _ := s.failed.Load(member.ID); link.Now().Sub(at.(time.Time)) >= silentPause {
+			if at, _ := s.failed.Load(member.ID); askSilent || link.Now().Sub(at.(time.Time)) >= silentPause {
 				silent = append(silent, i)
 			}
 		} else {

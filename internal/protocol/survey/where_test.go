@@ -423,3 +423,20 @@ func TestAHolderThatHasLostItsSeatForItsSilenceStillLeavesALossUnknown(t *testin
 		}
 	}
 }
+
+func TestALastQuestionFindsAHolderThatHasJustComeBack(t *testing.T) {
+	s := newScarce()
+	s.second, s.othersHold = s.first, false
+	finder := s.finder()
+	away := s.linkWith(time.Hour, 0, func(proof.Contact, wire.Message) (wire.Message, time.Duration) { return nil, rpctest.Never })
+	must(finder.Where(away, s.block, proof.Revision{}, WhereOptions{Expected: true}))
+	back := rpctest.NewLink(away.Now(), time.Hour, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		return s.answer(to, request), time.Millisecond
+	})
+	for i, askSilent := range []bool{false, true, false} {
+		got := must(finder.Where(back, s.block, proof.Revision{}, WhereOptions{Expected: true, AskSilent: askSilent}))
+		if (len(got.Holders) > 0) != (i > 0) {
+			t.Errorf("question %d finds %d holders", i, len(got.Holders))
+		}
+	}
+}

@@ -45,8 +45,10 @@ func Lock(dir string) (io.Closer, error) {
 
 // Holder returns the id of the process that has locked dir, or 0.
 // The holder itself must not ask: that would release its lock.
-func Holder(dir string) int {
-	f, err := os.Open(lockPath(dir))
+func Holder(dir string) int { return holderOf(lockPath(dir)) }
+
+func holderOf(path string) int {
+	f, err := os.Open(path)
 	if err != nil {
 		return 0
 	}

@@ -41,3 +41,15 @@ func (s *Store) SpilledKeys() (n int) {
 	}
 	return n
 }
+
+// NameMemory adds up the names that are in memory, without trusting the store's own count.
+func (s *Store) NameMemory() (bytes int) {
+	s.names.mu.Lock()
+	defer s.names.mu.Unlock()
+	for _, l := range s.names.lists {
+		if l.tree != nil {
+			l.tree.Ascend(func(n blockName) bool { bytes += len(n.name) + nameOverhead; return true })
+		}
+	}
+	return bytes
+}

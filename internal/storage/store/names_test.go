@@ -172,6 +172,9 @@ func TestNamesThatDoNotFitInMemoryAreListedAndLeaveWithTheirBlocks(t *testing.T)
 				check(r.Remove(must(r.Top(proof.NewBlockID(collection, name))).Newest.Ref))
 			}
 			want = want[10:]
+			if n := r.NameMemory(); n == 0 || n > 8000 {
+				t.Fatalf("the names take %d bytes of memory, and may take 8000", n)
+			}
 			for _, limit := range []int{0, 7, 512} {
 				got := []string{""}
 				for n := 0; n < len(got); {
