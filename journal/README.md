@@ -44,7 +44,7 @@ A bug's name gives the area or the check in which it was found.
 Each file says what was tried, or that nothing was. [The README](../README.md#known-issues) lists the same bugs for users.
 
 - [writes-470](bugs/writes-470.md): Five bad members of seven can acknowledge a write and drop it
-- [repair-471](bugs/repair-471.md): Five bad members can have a holder that is leaving or short of room release the last copy, and then drop theirs
+- [repair-471](bugs/repair-471.md): Five bad members can have a former holder release the last copy, and then drop theirs
 - [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
 - [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
@@ -271,7 +271,6 @@ These were fixed after `df229703`:
 - [outside-605](bugs/outside-605.md): A copy of `up`'s folder started beside an older or suspended original
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another
 - [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
-- [repair-780](bugs/repair-780.md): A former holder that had no need to released the last copy on five receipts
 - [store-781](bugs/store-781.md): A peer reported a pruned revision as lost though its cohort knew of the prune
 - [verdict-782](bugs/verdict-782.md): `where` missed a holder that had been back for under a minute
 - [verdict-783](bugs/verdict-783.md): `loss` and `corruption` findings stayed open after the revision was mended or pruned

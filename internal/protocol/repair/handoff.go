@@ -30,10 +30,6 @@ type handoff struct {
 	awaited []proof.Key
 	patient bool // the wait for the cohort as a whole goes on, so all are awaited
 
-	unhurried bool // the holder is staying and has room, so every member must answer, awaited or not
-	refuted   bool // a challenge has not borne out the survey
-	sparing   bool // one has lately failed so, and a liar is not to have the cohort reread its copies in every sweep for ever
-
 	asked   []proof.Contact // the members that are surveyed
 	members []surveyed      // those that answered under route's term
 	takers  []*taker        // those that have been offered something
@@ -178,13 +174,8 @@ func (h *handoff) awaitedSay(members []surveyed, i int, answers ...wire.Custody)
 }
 
 func (h *handoff) allAwaited(answered func(proof.Key) bool) bool {
-	return !slices.ContainsFunc(h.route.Charter.Members, func(m proof.Member) bool {
-		return (h.unhurried || slices.Contains(h.awaited, m.ID)) && !answered(m.ID)
-	})
+	return !slices.ContainsFunc(h.awaited, func(id proof.Key) bool { return !answered(id) })
 }
-
-// isPastWait reports whether t receipts would do by now, if the holder were in a hurry.
-func (h *handoff) isPastWait() bool { return h.unhurried && len(h.awaited) == 0 }
 
 // says reports whether one member gave one of some answers for the i'th holding of a survey.
 func says(members []surveyed, id proof.Key, i int, answers ...wire.Custody) bool {
@@ -222,7 +213,7 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 		h.fetchOrders(entries)
 	}
 	h.noteOrders(pruned)
-	if len(m.Holdings) == 0 || h.sparing {
+	if len(m.Holdings) == 0 {
 		return nil
 	}
 	given, _ := h.receipts(m)
@@ -233,8 +224,6 @@ func (h *handoff) challenge() (safe []proof.Ref) {
 		answered := func(id proof.Key) bool { return proved[id] || says(h.members, id, places[i], wire.Pruned) }
 		if open >= t && h.allAwaited(answered) {
 			safe = append(safe, asked.Ref)
-		} else if proved != nil { // or else it is this peer that could not read the copy
-			h.refuted = true
 		}
 	}
 	h.rest = h.r.cfg.Pacer.Worked(start, h.r.cfg.Now())

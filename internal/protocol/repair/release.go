@@ -18,7 +18,6 @@ import (
 // A member that does not take a copy may be slow, busy, full or away, and the only honest one. It may also be a liar who never will.
 // So it holds up a release for maxTries sweeps after the grace, or after it was seated. With the public timers, those outlast the stewards' wait for a silent
 // member, and fill one whose line has an eighth of 1 Mbit/s to spare. A peer that restarts too often to finish them stops waiting after maxPatience graces.
-// The end of the wait matters only to a holder that is leaving or short of room. Any other keeps a copy until every member has answered for it.
 const maxTries, maxPatience = 8, 4
 
 type releaser struct {
@@ -172,9 +171,6 @@ func (r *Repairer) releasePage(link rpc.Link, route *wire.Route) error {
 		h.survey()
 	}
 	safe := append(h.challenge(), h.turnedAway()...)
-	if h.refuted && h.isPastWait() {
-		g.refuted = r.cfg.Now()
-	}
 	safe = append(safe, h.challengeOrders()...)
 	safe = h.withoutUnread(safe, append(unread, h.noteUnread(g)...))
 	h.fetchAside()
@@ -214,8 +210,6 @@ func (r *Repairer) surveyPatiently(h *handoff, g *grace, last bool) {
 			h.awaited = append(h.awaited, m.ID)
 		}
 	}
-	h.unhurried = !r.cfg.Leaving() && r.cfg.Store.HasRoomToSpare()
-	h.sparing = h.isPastWait() && r.cfg.Now().Sub(g.refuted) < length
 	h.asked = r.worthAsking(h)
 	h.survey()
 	if len(h.members) <= r.genesis.Faults() { // it may be this peer that is cut off

@@ -94,8 +94,6 @@ type grace struct {
 	waits  waits         // for each member, which may outlast the one for the cohort
 	going  bool          // copies have gone since the wait ended
 
-	refuted time.Time // when a member last claimed a copy after the wait, and gave no receipt
-
 	renewed   bool // the wait has begun again for a copy that could not be read, and no whole sweep has come after it
 	unawaited bool // no page of this sweep has waited for a member
 	unsettled bool // the disk has kept stray proposals from being settled, and they have had no new wait since

@@ -83,9 +83,7 @@ func (h *handoff) withoutUnread(safe, unread []proof.Ref) []proof.Ref {
 	return slices.DeleteFunc(safe, func(ref proof.Ref) bool { return slices.Contains(unread, ref) })
 }
 
-func (h *handoff) awaitsAll() bool {
-	return h.unhurried || len(h.awaited) == len(h.route.Charter.Members)
-}
+func (h *handoff) awaitsAll() bool { return len(h.awaited) == len(h.route.Charter.Members) }
 
 // proposalsHaveWaited reports whether stray proposals may go, given whether the disk has just kept any from being settled.
 // Like an unread copy, they get a new wait once it no longer does.

@@ -35,6 +35,7 @@ func TestALeaveEndsOnAStoreThatCannotWriteButOnlyAgainstReceipts(t *testing.T) {
 			}
 			spoil(leaver, latest)
 			members := w.rotate()
+			leaver.leaving = true
 			endsWith := func(want bool, when string) {
 				t.Helper()
 				for end := w.now.Add(10 * time.Minute); w.now.Before(end); {

@@ -53,7 +53,7 @@ type peer struct {
 	due   [certify + 1]time.Time // for each job
 
 	dead, closed bool
-	staying      bool // otherwise it releases as a leaver does, which is the harder case
+	leaving      bool
 	options      store.Options
 	knows        *wire.Route                             // if it has not heard of the newest
 	lie          func(request wire.Message) wire.Message // nil for the honest reply
@@ -102,7 +102,7 @@ func (p *peer) start() {
 		Now: func() time.Time { return p.now }, Rand: rand.NewChaCha8(seed),
 		Locate:       func(rpc.Link, proof.BlockID) (*wire.Route, error) { return cmp.Or(p.knows, p.route), nil },
 		Listed:       func(proof.BlockID) []proof.Contact { return p.route.Contacts() },
-		Leaving:      func() bool { return !p.staying },
+		Leaving:      func() bool { return p.leaving },
 		Stamp:        p.stampBatch,
 		Acknowledge:  p.acknowledge,
 		Predecessors: func(*wire.Route) []*wire.Route { return p.past },
