@@ -50,6 +50,7 @@ type call struct {
 
 	limit *flow.Limit // nil if it needs no turn
 	turn  *flow.Turn
+	block *proof.BlockID // that it takes the turn for, if that is known
 
 	afterProposal time.Duration // see [PutOptions.Patience]
 	proposed      sync.Once
@@ -167,6 +168,9 @@ func (c *call) await(limit *flow.Limit, cost int, moved func(bytes int)) error {
 		return errOverloaded
 	}
 	c.limit, c.turn, c.moved = limit, turn, moved
+	if c.block != nil {
+		limit.Locate(turn, c.cohort)
+	}
 	if queued {
 		c.network.setbacks.Count(flow.Queued)
 	}
@@ -185,6 +189,14 @@ func (c *call) await(limit *flow.Limit, cost int, moved func(bytes int)) error {
 			c.deadline = renewed
 		}
 		c.mu.Unlock()
+	}
+	return nil
+}
+
+// cohort returns nil until there is a route to the call's block.
+func (c *call) cohort() *proof.Prefix {
+	if route := c.network.quorum.Known(*c.block); route != nil {
+		return &route.Charter.Prefix
 	}
 	return nil
 }

@@ -71,6 +71,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	}
 	call, size := c.network.newCall(ctx), 0
 	defer func() { call.end(size, err) }()
+	call.block = &id
 	if err := call.await(c.network.reads, 1, o.Progress); err != nil {
 		return nil, err
 	}

@@ -144,6 +144,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if o.Progress != nil {
 		sent = func(bytes int) { o.Progress(bytes / copies) }
 	}
+	call.block = &id
 	if err := call.await(c.network.writes, cost+copies*len(data), sent); err != nil {
 		return nil, err
 	}

@@ -199,6 +199,7 @@ These were fixed after `df229703`:
 - [reads-466](bugs/reads-466.md): During a long handover, a read of a deleted block is refused after 3 s, whatever `--timeout` says
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
+- [transport-740](bugs/transport-740.md): Calls to one stalled cohort made a gateway refuse calls to sound cohorts
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored
 - [reads-452](bugs/reads-452.md): A read by number could call a stamped revision unanchored
 - [outside-453](bugs/outside-453.md): The dashboard showed the path of a gateway's home to anyone

@@ -74,6 +74,8 @@ var (
 // Calls begin in the order in which they came, but for those that have too little time left to end. Those go
 // last, or once the wait had grown as long as the callers' timeout, every call would begin only to be cut short.
 //
+// Calls to a cohort that has stalled calls go last too. Each would fill the limit for a while, and hold up those to sound cohorts.
+//
 // A stall and an overload both begin with a queue. Once calls succeed again, a stall's queue shrinks.
 // So a Limit refuses only when its queue has had time to shrink and has grown, and then it refuses at once.
 //
@@ -82,11 +84,12 @@ type Limit struct {
 	config LimitConfig
 
 	mu             sync.Mutex
-	limit, load    float64   // the load is the cost of the running calls
-	queue, running list.List // of *Turn, oldest first
-	stalled        int       // calls that run, but no longer count
-	aliveAt        time.Time // when a call last succeeded or moved bytes
-	quietSince     time.Time // that, or when calls last started on an empty line
+	limit, load    float64              // the load is the cost of the running calls
+	queue, running list.List            // of *Turn, oldest first
+	stalled        int                  // calls that run, but no longer count
+	sick           map[proof.Prefix]int // how many of those each cohort has, as far as that is known
+	aliveAt        time.Time            // when a call last succeeded or moved bytes
+	quietSince     time.Time            // that, or when calls last started on an empty line
 
 	unloaded [bits.UintSize/2 + 1]time.Duration // the time that calls take under a light load, by sizeClass
 	heavyAt  time.Time                          // when a call last began under a load that was not light
@@ -101,7 +104,7 @@ type Limit struct {
 
 // NewLimit returns a limit that has seen no call yet.
 func NewLimit(c LimitConfig) *Limit {
-	return &Limit{config: c, limit: float64(c.First), size: proof.MaxBlockBytes}
+	return &Limit{config: c, limit: float64(c.First), size: proof.MaxBlockBytes, sick: make(map[proof.Prefix]int)}
 }
 
 // A Turn is one call's passage through a Limit.
@@ -109,7 +112,10 @@ type Turn struct {
 	cost     float64
 	deadline time.Time // zero if it has none
 	admit    func()
-	in       *list.List // the queue, the running calls, or nil if it is stalled or over
+	locate   func() *proof.Prefix // or nil
+	cohort   *proof.Prefix        // what that has returned
+	sickens  bool                 // it is counted among its cohort's stalled calls
+	in       *list.List           // the queue, the running calls, or nil if it is stalled or over
 	element  *list.Element
 	since    time.Time     // when it began to queue, and then to run
 	sending  time.Duration // how long it used the caller's line, if that is known to be less than its whole time
@@ -146,6 +152,20 @@ func (l *Limit) Enter(now time.Time, cost int, deadline time.Time, admit func())
 	}
 	t.move(&l.queue)
 	return t, true, nil
+}
+
+// Locate gives the limit a way to tell a call's cohort. That returns nil while it does not know, and must not block, nor use the limit.
+func (l *Limit) Locate(t *Turn, locate func() *proof.Prefix) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t.locate = locate
+}
+
+func (t *Turn) hasCohort() bool {
+	if t.cohort == nil && t.locate != nil {
+		t.cohort = t.locate()
+	}
+	return t.cohort != nil
 }
 
 // Moved takes note that a running call's bytes are moving.
@@ -191,7 +211,11 @@ func (l *Limit) Leave(now time.Time, t *Turn, size int, ending Ending) {
 		l.adapt(t, now.Sub(t.since), size, ending)
 		l.load -= t.cost
 	case nil:
-		l.stalled--
+		if l.stalled--; t.sickens {
+			if l.sick[*t.cohort]--; l.sick[*t.cohort] == 0 {
+				delete(l.sick, *t.cohort)
+			}
+		}
 	}
 	t.move(nil)
 	if ending != Unanswered {
@@ -274,21 +298,29 @@ func sizeClass(bytes int) int { return bits.Len(uint(bytes)) / 2 }
 // admit starts as many from the queue as there is room for.
 func (l *Limit) admit(now time.Time) {
 	for t := l.next(now); t != nil && l.hasRoom(now, t); t = l.next(now) {
+		if l.running.Len() == 0 { // they may have stalled just now, and made its cohort sick
+			t = l.next(now)
+		}
 		l.run(now, t)
 		t.admit()
 	}
 }
 
-// next returns the oldest call in the queue that has time enough to end, or else the newest, or nil.
+// next returns the oldest call in the queue that has time enough to end, with those to sick cohorts last; or else the newest, or nil.
 // Time enough is twice what is usual, since large calls take about so much longer than the mean.
 func (l *Limit) next(now time.Time) (t *Turn) {
 	endsAt := now.Add(2 * l.usual)
+	var sick *Turn
 	for e := l.queue.Front(); e != nil; e = e.Next() {
-		if t = e.Value.(*Turn); t.deadline.IsZero() || t.deadline.After(endsAt) {
-			break
+		switch t = e.Value.(*Turn); {
+		case !t.deadline.IsZero() && !t.deadline.After(endsAt):
+		case len(l.sick) > 0 && t.hasCohort() && l.sick[*t.cohort] > 0:
+			sick = cmp.Or(sick, t)
+		default:
+			return t
 		}
 	}
-	return t
+	return cmp.Or(sick, t)
 }
 
 func (l *Limit) run(now time.Time, t *Turn) {
@@ -313,8 +345,12 @@ func (l *Limit) hasRoom(now time.Time, t *Turn) bool {
 		return false
 	}
 	for l.running.Len() > 0 {
-		oldest(&l.running).move(nil)
-		l.stalled++
+		stalled := oldest(&l.running)
+		stalled.move(nil)
+		if l.stalled++; stalled.hasCohort() {
+			stalled.sickens = true
+			l.sick[*stalled.cohort]++
+		}
 	}
 	l.load, l.recoveredAt = 0, now.Add(stallGrace)
 	return true

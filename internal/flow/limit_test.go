@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/proof"
 )
 
 var testLimit = LimitConfig{Least: 1, First: 256, Light: 256, Most: 8192, Prompt: 50 * time.Millisecond}
@@ -261,5 +263,36 @@ func TestTheNextWriteStartsWhenTheLineIsIdleAndASlowCohortDoesNotPassForASlowLin
 	l.Enter(now, block, time.Time{}, nil)
 	if _, queued, _ := l.Enter(now, block, time.Time{}, func() {}); queued {
 		t.Error("the limit did not grow")
+	}
+}
+
+func TestCallsThatQueueForASickCohortDoNotHoldUpOneToASoundCohort(t *testing.T) {
+	l, began := NewLimit(WriteLimit), time.Unix(1, 0)
+	var turns []*Turn
+	enter := func(cohort proof.Prefix, cost int, admit func()) {
+		turn, _, err := l.Enter(began, cost, time.Time{}, admit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Locate(turn, func() *proof.Prefix { return &cohort })
+		turns = append(turns, turn)
+	}
+	sick, sound := proof.Prefix{}.Halves()
+	uploads, admitted := 0, false
+	for range 16 {
+		enter(sick, 2<<20, func() { uploads++ })
+	}
+	enter(sound, 35<<10, func() { admitted = true })
+	if l.Poll(began.Add(stallAfter)); !admitted {
+		t.Error("the call to the sound cohort is still waiting")
+	}
+	if l.Poll(began.Add(2 * stallAfter)); uploads == 0 {
+		t.Error("the sick cohort is tried no more")
+	}
+	for _, turn := range turns {
+		l.Leave(began.Add(2*stallAfter), turn, 0, Unanswered)
+	}
+	if len(l.sick) > 0 {
+		t.Errorf("with no call left, %v are sick", l.sick)
 	}
 }
