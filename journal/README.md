@@ -46,6 +46,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-470](bugs/writes-470.md): Five bad members of seven can acknowledge a write and drop it
 - [repair-471](bugs/repair-471.md): Five bad members can have a former holder release the last copy, and then drop theirs
 - [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
+- [reads-742](bugs/reads-742.md): If members cannot take a proof from its reader, a fresh read can return an unsaved revision that the next does not
 - [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
 - [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy, and can miss a holder that has been back for under a minute
@@ -83,6 +84,9 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
 - [transport-100](bugs/transport-100.md): While mute addresses never stop coming, a dial that needs over a second can starve
+- [transport-743](bugs/transport-743.md): Strangers who send or draw 30 to 64 Mbit/s can have slow writers and long reads evicted
+- [transport-744](bugs/transport-744.md): Members go on naming a cache that lies, and many such caches can have reads of a hot block refused
+- [reads-745](bugs/reads-745.md): A client that has read only small blocks can start so many large reads at once that some fail
 - [transport-131](bugs/transport-131.md): The first moment of a flood can evict an honest reader, and get it refused
 - [transport-171](bugs/transport-171.md): A reader that begins with a flood, or is very slow, can be refused for some seconds
 - [transport-181](bugs/transport-181.md): When every line is full, caches add to the load, and more large reads are refused
@@ -200,6 +204,7 @@ These were fixed after `df229703`:
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-740](bugs/transport-740.md): Calls to one stalled cohort made a gateway refuse calls to sound cohorts
+- [reads-741](bugs/reads-741.md): A fresh read could return a revision that the next fresh read did not
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored
 - [reads-452](bugs/reads-452.md): A read by number could call a stamped revision unanchored
 - [outside-453](bugs/outside-453.md): The dashboard showed the path of a gateway's home to anyone

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -294,5 +295,19 @@ func TestCallsThatQueueForASickCohortDoNotHoldUpOneToASoundCohort(t *testing.T) 
 	}
 	if len(l.sick) > 0 {
 		t.Errorf("with no call left, %v are sick", l.sick)
+	}
+}
+
+func TestLargeReadsThatFollowSmallOnesTakeTurns(t *testing.T) {
+	if knownbug.Open(t, "reads-745", "large reads run at once") {
+		return
+	}
+	r := newTrial(ReadLimit, taking(10*time.Millisecond, Answered)).offer(100, 2*time.Second).offer(0, time.Second)
+	r.serve = taking(8*time.Second, Answered) // a mebibyte on the slowest line
+	for range 256 {
+		r.call()
+	}
+	if len(r.running) > 32 {
+		t.Errorf("%d large reads run at once", len(r.running))
 	}
 }

@@ -225,3 +225,24 @@ func TestAReaderThatBeginsWithAFloodIsNotShutOut(t *testing.T) {
 		t.Errorf("the reader was evicted %d times, and refused when it asked again", reader.lost)
 	}
 }
+
+func TestStrangersWhoMoveTheirBytesDoNotEvictASlowWriter(t *testing.T) {
+	if knownbug.Open(t, "transport-743", "the slow writer never finished") {
+		return
+	}
+	const step = 250 * time.Millisecond
+	p, start, crowd := NewPool(64*mib), time.Unix(1e9, 0), make([]transfer, 1000)
+	for i := range crowd {
+		crowd[i] = transfer{account: stranger(i), size: mib, rate: slowLine} // 64 Mbit/s, from those that fit
+	}
+	slow := transfer{account: stranger(-1), size: mib, rate: slowLine / 7}
+	for now := start; now.Sub(start) < 3*time.Minute; now = now.Add(step) {
+		slow.step(p, now, step)
+		for i := range crowd {
+			crowd[i].step(p, now, step)
+		}
+	}
+	if slow.done == 0 {
+		t.Errorf("the slow writer never finished, and was evicted %d times", slow.lost)
+	}
+}

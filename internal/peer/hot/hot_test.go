@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -242,6 +243,25 @@ func TestDeadCachesHoldUpAVoteOnlyForAWhile(t *testing.T) {
 		began := time.Now()
 		if held := w.write(); held == 0 || time.Since(began) > time.Second+townTrip {
 			t.Errorf("the vote was held for %v, and the write took %v", held, time.Since(began))
+		}
+	})
+}
+
+func TestMembersStopNamingCachesThatLie(t *testing.T) {
+	if knownbug.Open(t, "transport-744", "caches that have lied to every reader are still named") {
+		return
+	}
+	inTown(t, plan{cohortMbit: 20, peers: 7, size: 512 << 10, seed: 1}, func(w *town) {
+		for _, peer := range w.others {
+			w.houses[peer.ID].lies.Store(true)
+		}
+		w.crowd(1.5, 2*time.Second)
+		named := 0
+		for range 50 { // the next readers come together
+			named += len(w.houses[w.members[0].ID].Query(&wire.Query{Block: w.ref().Block, TakesCaches: true}, w.member).(*wire.Head).Caches)
+		}
+		if named > 0 {
+			t.Errorf("caches that have lied to every reader are still named, %d times", named)
 		}
 	})
 }

@@ -68,6 +68,7 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		}
 		r.turnToLeavers()
 		r.backUp()
+		r.writeBack()
 		reading, final, err := r.conclude()
 		if err != nil && !r.Revision.IsZero() && !r.tally.Best().IsZero() { // whoever shows the proof may have missed a prune
 			if order, _ := r.findOrder(); !order.IsZero() {

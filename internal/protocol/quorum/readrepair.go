@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -101,6 +102,42 @@ func (r *read) backUp() {
 	}
 	r.handedOn = best.Ref()
 	r.handOn(best, lacking)
+}
+
+// writeBack gets a revision's proof to t members before the read calls it fresh. Its writer may have
+// died, and any t members who confirm a later read then include an honest one that has the proof.
+// An overloaded cohort is spared, as in lags. See journal/bugs/reads-742.md for what is left.
+func (r *read) writeBack() {
+	served := r.tally.Served()
+	has := func(member proof.Contact) bool {
+		s := r.source(member.ID)
+		return s != nil && s.head != nil && !served.Revision().After(s.head.Revision)
+	}
+	var took []proof.Key
+	spread := func() bool {
+		count := 0
+		for seat := range r.route.Addrs {
+			if member := r.route.Contact(seat); has(member) || slices.Contains(took, member.ID) {
+				count++
+			}
+		}
+		return count >= r.genesis.Threshold
+	}
+	if served.IsZero() || spread() || r.handedOn == served.Ref() || r.route.throttle.Holding(r.askedAt) || !r.tally.Result(&r.route.Charter.Charter).Fresh {
+		return
+	}
+	var lacking []proof.Contact
+	for _, member := range r.members() {
+		if s := r.source(member.ID); s != nil && !has(member) && s.err == nil && !s.Silent {
+			lacking, s.pushed = append(lacking, member), served.Revision()
+		}
+	}
+	r.canvass(lacking, &wire.Publish{Copy: wire.Copy{Proof: *served.Proof()}}, 1, func(a rpc.Answer) bool {
+		if rpc.Is[*wire.Ack](a.Reply) || errors.Is(a.Err, wire.ErrMissing) { // then it lacks only the bytes
+			took = append(took, a.From.ID)
+		}
+		return spread()
+	})
 }
 
 // handOn sends a proof to the members that may lack it. It waits a while for so many answers that t have it.
