@@ -8,7 +8,7 @@ Status: open. Listed as `stewards-21`.
 
 **Cause.** A reader whose route is confirmed by five of its members asks nobody else.
 
-**Fix.** None has been tried. A reader would have to hear from the stewards whether the term has closed.
+**Fix.** We built a read that asks nodes outside the cohort before it trusts a route that has not been checked for a lease, and took it out. A new reader then needs two round trips where the tests of cold reads allow one. To ask alongside the read was not tried. Neither is a whole fix: a reader who hears from no outsider must still trust the cohort, or refuse whenever the stewards and its guides are away. That takes heads which carry the stewards' signed leases, and so a new message and a trusted clock.
 
 **Cost.** None.
 
