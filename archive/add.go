@@ -122,7 +122,13 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		return nil, err
 	} else if f.Manifest = m; o.DryRun {
 		return f, nil
-	} else if err := a.recordMounts(ctx, tree, &m); err != nil {
+	}
+	if !o.Replace && m.Counts != total { // the tree has changed since it was judged
+		if err := a.checkReplacement(ctx, name, last, m.Counts, tree.lone != ""); err != nil {
+			return nil, err
+		}
+	}
+	if err := a.recordMounts(ctx, tree, &m); err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 

@@ -37,6 +37,14 @@ func (b *base) follow(newest *client.Block, why error) {
 	}
 }
 
+// condition holds while b is the newest revision. In a gap any tombstone will do for a free name, since a read may not show which is left.
+func (b *base) condition() client.PutOptions {
+	if b.gap && b.holds.Revision.IsZero() {
+		return client.PutOptions{IfAbsent: true, AcrossGap: true}
+	}
+	return client.PutOptions{IfRevision: b.parent, IfAbsent: b.parent.IsZero(), IfUnwritten: true, AcrossGap: b.gap}
+}
+
 // readBase reads what a name holds.
 func (a *Archive) readBase(ctx context.Context, name string) (b base, _ error) {
 	var read *client.Block
@@ -65,6 +73,9 @@ func (a *Archive) readBase(ctx context.Context, name string) (b base, _ error) {
 		b.space = newSpace(name, proof.Revision{})
 	} else {
 		return b, err
+	}
+	if tombstone, deleted := errors.AsType[client.Tombstone](err); deleted { // the log may have failed
+		b.parent = cmp.Or(b.parent, tombstone.Revision)
 	}
 	// A condition is judged by proofs alone. The newest may have lost its bytes, or be below our floor since a gap.
 	if !unsure {
@@ -168,8 +179,7 @@ func (a *Archive) isWrittenOff(ctx context.Context, name string) bool {
 func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base) (saved *client.Block, _ error) {
 	var unknown error
 	err := a.persist(ctx, func() (err error) {
-		asRead := client.PutOptions{IfRevision: on.holds.Revision, IfAbsent: on.holds.Revision.IsZero(), AcrossGap: on.gap}
-		saved, err = a.put(ctx, a.blocks, name, m.encode(), asRead)
+		saved, err = a.put(ctx, a.blocks, name, m.encode(), on.condition())
 		if errors.Is(err, client.ErrUnknown) {
 			unknown = err
 			return err
@@ -188,7 +198,7 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base)
 		case confirmed(newest) && newest.Kept && m.adopt(newest.Data):
 			saved = newest
 			return nil
-		case change.Content == on.content || m.adopt(newest.Data): // an order to prune repeats the revision before it; our own write may have been cut short
+		case change.Content == on.content && !on.holds.Revision.IsZero() || m.adopt(newest.Data): // an order to prune repeats the revision before it; our own write may have been cut short
 			on.follow(newest, nil)
 			return fmt.Errorf("%w: revision %v came first", client.ErrRefused, newest.Revision)
 		case change.Conditional && !change.Parent.After(on.parent): // it had our condition, which can hold only once

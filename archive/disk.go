@@ -95,6 +95,9 @@ func (t *diskTree) walk(visit diskVisitor) error {
 }
 
 func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
+	if err := t.checkStillMounted(dir); err != nil { // it is open by now, and so stays on its disk
+		return err
+	}
 	f, err := in.Open(".")
 	if err != nil {
 		return within(in, err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -41,6 +42,14 @@ var isMountPoint = func(dir string) bool {
 // onDisk returns where a stored path is, in a tree that is no lone file.
 func (t *diskTree) onDisk(at string) string { return filepath.Join(t.root.Name(), at) }
 
+// checkStillMounted fails if a folder was a mount point when the tree was measured, and is none now.
+func (t *diskTree) checkStillMounted(dir string) error {
+	if slices.Contains(t.mounts, dir) && !isMountPoint(t.onDisk(dir)) {
+		return fmt.Errorf("the disk at %s was unmounted while the tree was being read, so no revision was saved", t.onDisk(dir))
+	}
+	return nil
+}
+
 // mountRecord returns the path of each mount point, with a zero byte after it.
 func (t *diskTree) mountRecord() (record []byte) {
 	for _, at := range t.mounts {
@@ -49,15 +58,10 @@ func (t *diskTree) mountRecord() (record []byte) {
 	return record
 }
 
-// recordMounts saves the record of a tree that has been uploaded as m, if it has a mount point. It fails if one has gone meanwhile.
+// recordMounts saves the record of a tree that has been uploaded as m, if it has a mount point.
 func (a *Archive) recordMounts(ctx context.Context, t *diskTree, m *Manifest) error {
 	if len(t.mounts) == 0 {
 		return nil
-	}
-	for _, at := range t.mounts {
-		if !isMountPoint(t.onDisk(at)) {
-			return fmt.Errorf("the disk at %s was unmounted while the tree was being read, so no revision was saved", t.onDisk(at))
-		}
 	}
 	record := t.mountRecord()
 	_, _, err := hedge(ctx, &a.writes, mountNames(m), func(ctx context.Context, _ int, name string, _ func()) (*client.Block, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 )
 
 // limit gives the collection a quota, with a count that lacks the last three seconds.
@@ -128,5 +129,14 @@ func TestAnAddThatNoCohortCanTakeFailsSoon(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 		})
+	}
+}
+
+func TestNearItsQuotaAnAddWaitsNoLongerThanAnyCall(t *testing.T) {
+	if knownbug.Open(t, "archive-770", "a stalled write waits for 1m0s") {
+		return
+	}
+	if wait := new(slack).patience(); wait > client.DefaultTimeout {
+		t.Errorf("a stalled write waits for %v", wait)
 	}
 }

@@ -130,3 +130,26 @@ func TestARecordOfMountsThatCannotBeReadIsNotTakenForNone(t *testing.T) {
 		t.Errorf("it gives %v", err)
 	}
 }
+
+func TestADiskThatIsAwayForAPartOfAnAddIsNotSavedAsEmpty(t *testing.T) {
+	a, _ := newArchive()
+	dir, unmount := treeWithDisk(t)
+	write(t, dir+"/later/page", noise(1))
+	flap := func(e Entry) {
+		if unmount(); e.Path == "later/page" {
+			pretendMounted(t, dir+"/disk")
+		}
+	}
+	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: flap}); err == nil {
+		t.Error("the tree was saved")
+	}
+}
+
+func TestATreeThatIsEmptiedDuringAnAddDoesNotReplaceItsFolder(t *testing.T) {
+	a, _ := newArchive()
+	dir := treeOf(t, "disk/scans")
+	add(t, a, dir, "tree")
+	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: func(Entry) { check(t, os.Remove(dir+"/disk/scans")) }}); !errors.Is(err, ErrWouldReplace) {
+		t.Errorf("it gives %v", err)
+	}
+}

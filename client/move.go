@@ -100,7 +100,7 @@ func (c *Client) MoveWith(ctx context.Context, from *Network, history []*Remnant
 		return 0, err
 	}
 	for attempt := 1; ; attempt++ {
-		m := &move{MoveOptions: o, to: c.AllowCaveats(), from: from, name: name, history: withoutRetries(history), condition: PutOptions{IfAbsent: true, ifUnwritten: true}, top: -1, topMarked: -1}
+		m := &move{MoveOptions: o, to: c.AllowCaveats(), from: from, name: name, history: withoutRetries(history), condition: PutOptions{IfAbsent: true, IfUnwritten: true}, top: -1, topMarked: -1}
 		again, err := m.attempt(ctx)
 		if written += m.written; !again || attempt == moveAttempts {
 			return written, err

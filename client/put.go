@@ -21,8 +21,9 @@ type PutOptions struct {
 	// are off because only the caller knows what it expects, and a conditional write can be refused where a plain one is not:
 	// during a gap, or after a revocation has cut a write short. Set one when writers may race and no update may be lost. See
 	// journal/gaps.md and journal/revocation.md.
-	IfRevision proof.Revision // only if this is the newest revision
-	IfAbsent   bool           // only if the block has no revision, or is deleted
+	IfRevision  proof.Revision // only if this is the newest revision
+	IfAbsent    bool           // only if the block has no revision, or is deleted
+	IfUnwritten bool           // with IfAbsent, not if it is deleted
 
 	// AcrossGap has the condition judged by what a gap has left, as after a write-off, and not refused. Of the writes that
 	// race in the gap at most one then succeeds, but it may cover a revision that the gap hides. It is off for that reason.
@@ -34,8 +35,7 @@ type PutOptions struct {
 	// Set it when the quota has no room for both. See journal/bugs/archive-308.md.
 	Patience time.Duration
 
-	ifUnwritten bool // with IfAbsent, not if it is deleted
-	ifNoGap     bool // with either condition, not if lost terms may have held something newer
+	ifNoGap bool // with either condition, not if lost terms may have held something newer
 
 	// Progress, if set, is told about how many more bytes of the data have reached
 	// the cohort while a slow write runs. It must not block.
@@ -123,7 +123,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	if err != nil {
 		return nil, err
 	}
-	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.ifUnwritten, AcrossGap: o.AcrossGap, IfNoGap: o.ifNoGap}
+	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.IfUnwritten, AcrossGap: o.AcrossGap, IfNoGap: o.ifNoGap}
 	switch {
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)

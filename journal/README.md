@@ -59,7 +59,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
-- [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
+- [archive-310](bugs/archive-310.md): `put` can still replace a folder in a gap, or one that `add --replace` saves just then
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
 - [writes-463](bugs/writes-463.md): A near writer that keeps writing a block starves a distant one, whose `put` exits with 6
@@ -103,6 +103,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [archive-764](bugs/archive-764.md): `wget -r -c` takes an older listing of the same length for the newest
 - [archive-765](bugs/archive-765.md): `restore` can replace the files of a home whose key is not in sight
 - [archive-766](bugs/archive-766.md): On an overlay over tmpfs, `add` misses another user's mapping
+- [archive-770](bugs/archive-770.md): Near its quota, an `add` that has lost its line takes 75 s to fail
 
 ### No bug
 
@@ -294,4 +295,7 @@ These were fixed after `df229703`:
 - [archive-760](bugs/archive-760.md): `put` published a home's secret key
 - [archive-761](bugs/archive-761.md): On tmpfs, `add` refused a running gateway's home with exit code 1
 - [archive-762](bugs/archive-762.md): A race to make a new home's key let its collection pass for empty
+- [archive-767](bugs/archive-767.md): `add` saved a disk that was unmounted during the upload as a deletion
+- [archive-768](bugs/archive-768.md): An `add` under a free name overlooked two kinds of rival
+- [archive-769](bugs/archive-769.md): After a write-off, `If-Match: *` and lists of tags still got 503
 - [stewards-629](bugs/stewards-629.md): A steward whose log of consensus could not be read spun, and ignored SIGTERM

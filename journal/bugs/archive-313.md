@@ -9,6 +9,7 @@ Status: open.
 **Cause.** The manifest has no place for them.
 
 **Fix.** None was tried. It takes a new format of manifest, which `df229703` and its reading rooms could not read.
+A block beside the manifest, like the [record of mounts](../mounts.md), would leave them able to read. But the manifest's proof and receipt would not cover it, and any writer could change what an old revision restores.
 
 **Cost.** None.
 

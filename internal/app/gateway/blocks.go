@@ -227,9 +227,19 @@ func writeIf(ctx context.Context, h http.Header, c *client.Client, name string, 
 	return nil, fmt.Errorf("%w: other writes to the block kept coming first, and nothing was written; try again", client.ErrRefused)
 }
 
+// A getter reads blocks, as a [*client.Client] does.
+type getter interface {
+	Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error)
+}
+
 // judge holds the headers' lists of tags against the newest revision, and returns the condition that it still is the newest.
-func judge(ctx context.Context, c *client.Client, name string, hasMatch bool, match, noneMatch string) (client.PutOptions, error) {
+func judge(ctx context.Context, c getter, name string, hasMatch bool, match, noneMatch string) (client.PutOptions, error) {
 	newest, err := c.Get(ctx, name, client.GetOptions{Strict: true, NoBytes: true})
+	if errors.Is(err, client.ErrGap) { // once that is written off, the cohort confirms what is left, and conditions go by it
+		if left, why := c.Get(ctx, name, client.GetOptions{NoBytes: true}); why == nil && left.Settled || errors.Is(why, client.ErrAbsent) {
+			newest, err = left, why
+		}
+	}
 	absent := errors.Is(err, client.ErrAbsent)
 	tombstone, deleted := errors.AsType[client.Tombstone](err)
 	meets := func(r proof.Revision) bool {
