@@ -46,6 +46,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-470](bugs/writes-470.md): Five bad members of seven can acknowledge a write and drop it
 - [repair-471](bugs/repair-471.md): Five bad members can have a former holder release the last copy, and then drop theirs
 - [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
+- [reads-742](bugs/reads-742.md): If members cannot take a proof from its reader, a fresh read can return an unsaved revision that the next does not
 - [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
 - [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy
@@ -58,7 +59,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
-- [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
+- [archive-310](bugs/archive-310.md): `put` can still replace a folder in a gap, or one that `add --replace` saves just then
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
 - [writes-463](bugs/writes-463.md): A near writer that keeps writing a block starves a distant one, whose `put` exits with 6
@@ -82,6 +83,9 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
 - [transport-100](bugs/transport-100.md): While mute addresses never stop coming, a dial that needs over a second can starve
+- [transport-743](bugs/transport-743.md): Strangers who send or draw 30 to 64 Mbit/s can have slow writers and long reads evicted
+- [transport-744](bugs/transport-744.md): Members go on naming a cache that lies, and many such caches can have reads of a hot block refused
+- [reads-745](bugs/reads-745.md): A client that has read only small blocks can start so many large reads at once that some fail
 - [transport-131](bugs/transport-131.md): The first moment of a flood can evict an honest reader, and get it refused
 - [transport-171](bugs/transport-171.md): A reader that begins with a flood, or is very slow, can be refused for some seconds
 - [transport-181](bugs/transport-181.md): When every line is full, caches add to the load, and more large reads are refused
@@ -98,6 +102,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [archive-764](bugs/archive-764.md): `wget -r -c` takes an older listing of the same length for the newest
 - [archive-765](bugs/archive-765.md): `restore` can replace the files of a home whose key is not in sight
 - [archive-766](bugs/archive-766.md): On an overlay over tmpfs, `add` misses another user's mapping
+- [archive-770](bugs/archive-770.md): Near its quota, an `add` that has lost its line takes 75 s to fail
 
 ### No bug
 
@@ -198,6 +203,8 @@ These were fixed after `df229703`:
 - [reads-466](bugs/reads-466.md): During a long handover, a read of a deleted block is refused after 3 s, whatever `--timeout` says
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
+- [transport-740](bugs/transport-740.md): Calls to one stalled cohort made a gateway refuse calls to sound cohorts
+- [reads-741](bugs/reads-741.md): A fresh read could return a revision that the next fresh read did not
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored
 - [reads-452](bugs/reads-452.md): A read by number could call a stamped revision unanchored
 - [outside-453](bugs/outside-453.md): The dashboard showed the path of a gateway's home to anyone
@@ -291,4 +298,7 @@ These were fixed after `df229703`:
 - [archive-760](bugs/archive-760.md): `put` published a home's secret key
 - [archive-761](bugs/archive-761.md): On tmpfs, `add` refused a running gateway's home with exit code 1
 - [archive-762](bugs/archive-762.md): A race to make a new home's key let its collection pass for empty
+- [archive-767](bugs/archive-767.md): `add` saved a disk that was unmounted during the upload as a deletion
+- [archive-768](bugs/archive-768.md): An `add` under a free name overlooked two kinds of rival
+- [archive-769](bugs/archive-769.md): After a write-off, `If-Match: *` and lists of tags still got 503
 - [stewards-629](bugs/stewards-629.md): A steward whose log of consensus could not be read spun, and ignored SIGTERM

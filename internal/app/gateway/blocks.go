@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
@@ -99,7 +100,8 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		return err
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Time{}) // or it would cancel a write that is under way
-	if err := noFolder(); err != nil {
+	old, err := noFolder()
+	if err != nil {
 		return err
 	}
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
@@ -108,7 +110,12 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		if r.Method == http.MethodDelete {
 			return c.Delete(ctx, name, o)
 		}
-		return c.Put(ctx, name, data, o)
+		put := func(o client.PutOptions) (*client.Block, error) { return c.Put(ctx, name, data, o) }
+		if o.IfAbsent || !o.IfRevision.IsZero() || r.URL.Query().Has("replace") {
+			return put(o)
+		}
+		b, err := archive.New(c, g.Timeout).WriteOver(ctx, name, old, put)
+		return b, adviseReplace(err)
 	})
 	if err != nil {
 		return err
@@ -137,28 +144,33 @@ const (
 )
 
 // lookForFolder begins to find out whether a write would hide a folder, and returns a function that waits for the answer.
-func (g *gateway) lookForFolder(r *http.Request, c *client.Client, name string) (wait func() error) {
+func (g *gateway) lookForFolder(r *http.Request, c *client.Client, name string) (wait func() (archive.Predecessor, error)) {
 	if r.Method != http.MethodPut || r.URL.Query().Has("replace") || r.Header.Get("If-None-Match") == "*" {
-		return func() error { return nil }
+		return func() (archive.Predecessor, error) { return archive.Predecessor{}, nil }
 	}
-	ctx, began, answer := r.Context(), time.Now(), make(chan error, 1)
-	look := func() error {
-		_, _, err := archive.New(c, g.Timeout).CheckNoFolder(ctx, name)
-		if errors.Is(err, archive.ErrWouldReplace) {
-			return fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
-		}
-		return err
+	ctx, began := r.Context(), time.Now()
+	look := func() (archive.Predecessor, error) {
+		old, _, err := archive.New(c, g.Timeout).CheckNoFolder(ctx, name)
+		return old, adviseReplace(err)
 	}
 	if r.ContentLength <= promptBodyBytes || r.ContentLength > proof.MaxBlockBytes || r.Header.Get("Content-Range") != "" {
 		return look // there is nothing to overlap with, or the body may be refused
 	}
-	go func() { answer <- look() }()
-	return func() error {
+	early := sync.OnceValues(look)
+	go early()
+	return func() (archive.Predecessor, error) {
 		if time.Since(began) > staleLook {
 			return look()
 		}
-		return <-answer
+		return early()
 	}
+}
+
+func adviseReplace(err error) error {
+	if errors.Is(err, archive.ErrWouldReplace) {
+		return fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
+	}
+	return err
 }
 
 func (g *gateway) hasToken(r *http.Request) bool {
@@ -215,9 +227,19 @@ func writeIf(ctx context.Context, h http.Header, c *client.Client, name string, 
 	return nil, fmt.Errorf("%w: other writes to the block kept coming first, and nothing was written; try again", client.ErrRefused)
 }
 
+// A getter reads blocks, as a [*client.Client] does.
+type getter interface {
+	Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error)
+}
+
 // judge holds the headers' lists of tags against the newest revision, and returns the condition that it still is the newest.
-func judge(ctx context.Context, c *client.Client, name string, hasMatch bool, match, noneMatch string) (client.PutOptions, error) {
+func judge(ctx context.Context, c getter, name string, hasMatch bool, match, noneMatch string) (client.PutOptions, error) {
 	newest, err := c.Get(ctx, name, client.GetOptions{Strict: true, NoBytes: true})
+	if errors.Is(err, client.ErrGap) { // once that is written off, the cohort confirms what is left, and conditions go by it
+		if left, why := c.Get(ctx, name, client.GetOptions{NoBytes: true}); why == nil && left.Settled || errors.Is(why, client.ErrAbsent) {
+			newest, err = left, why
+		}
+	}
 	absent := errors.Is(err, client.ErrAbsent)
 	tombstone, deleted := errors.AsType[client.Tombstone](err)
 	meets := func(r proof.Revision) bool {
