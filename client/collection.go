@@ -82,8 +82,11 @@ func (n *Network) Grant(ctx context.Context, owner proof.Secret, writer proof.Ke
 // Revoke stops writer from writing any more. What it has written stays. It is ErrBadInput
 // if writer is the owner, who cannot be stopped, or is not among the collection's [Network.Writers].
 //
-// It returns nil only once no cohort can save a write of that key. If some cohort does not show that, it waits
+// It returns nil only once that key can get no write proven by any cohort. If some cohort does not show that, it waits
 // until the leases there have ended, which takes 50 s on a public network. It is ErrUnknown if ctx ends first.
+//
+// A write that members had voted for by then can still be saved at any later time, by its writer or by a conditional
+// write that finishes it. Writing the block again without a condition supersedes it. See journal/bugs/writes-804.md.
 func (n *Network) Revoke(ctx context.Context, owner proof.Secret, writer proof.Key) error {
 	if writer == owner.Key() {
 		return fmt.Errorf("revoke: %w: %v is the owner's own key, which can always write", ErrBadInput, writer)

@@ -62,7 +62,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [archive-310](bugs/archive-310.md): `put` can still replace a folder in a gap, or one that `add --replace` saves just then
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
-- [writes-463](bugs/writes-463.md): A near writer that keeps writing a block starves a distant one, whose `put` exits with 6
+- [writes-804](bugs/writes-804.md): A write that had its votes before a `revoke` can be saved after it
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
 - [handover-522](bugs/handover-522.md): A gap is written off while members that returned just in time are being merged
 - [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
@@ -126,7 +126,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 | store | [1](bugs/store-1.md), [2](bugs/store-2.md), [4](bugs/store-4.md), [5](bugs/store-5.md), [6](bugs/store-6.md), [7](bugs/store-7.md), [8](bugs/store-8.md), [9](bugs/store-9.md), [10](bugs/store-10.md), [11](bugs/store-11.md), [12](bugs/store-12.md), [13](bugs/store-13.md), [14](bugs/store-14.md), [17](bugs/store-17.md), [18](bugs/store-18.md), [20](bugs/store-20.md), [21](bugs/store-21.md), [22](bugs/store-22.md), [23](bugs/store-23.md), [24](bugs/store-24.md), [30](bugs/store-30.md), [31](bugs/store-31.md), [32](bugs/store-32.md), [40](bugs/store-40.md), [41](bugs/store-41.md), [50](bugs/store-50.md), [51](bugs/store-51.md), [52](bugs/store-52.md), [53](bugs/store-53.md), [54](bugs/store-54.md), [55](bugs/store-55.md), [60](bugs/store-60.md), [70](bugs/store-70.md), [80](bugs/store-80.md), [90](bugs/store-90.md), [110](bugs/store-110.md), [111](bugs/store-111.md), [112](bugs/store-112.md), [114](bugs/store-114.md), [115](bugs/store-115.md), [120](bugs/store-120.md), [121](bugs/store-121.md), [130](bugs/store-130.md), [131](bugs/store-131.md), [140](bugs/store-140.md) |
 | transport | [1](bugs/transport-1.md), [2](bugs/transport-2.md), [3](bugs/transport-3.md), [4](bugs/transport-4.md), [5](bugs/transport-5.md), [6](bugs/transport-6.md), [7](bugs/transport-7.md), [8](bugs/transport-8.md), [9](bugs/transport-9.md), [10](bugs/transport-10.md), [11](bugs/transport-11.md), [12](bugs/transport-12.md), [13](bugs/transport-13.md), [14](bugs/transport-14.md), [15](bugs/transport-15.md), [16](bugs/transport-16.md), [17](bugs/transport-17.md), [18](bugs/transport-18.md), [19](bugs/transport-19.md), [20](bugs/transport-20.md), [21](bugs/transport-21.md), [22](bugs/transport-22.md), [23](bugs/transport-23.md), [24](bugs/transport-24.md), [25](bugs/transport-25.md), [26](bugs/transport-26.md), [27](bugs/transport-27.md), [28](bugs/transport-28.md), [29](bugs/transport-29.md), [30](bugs/transport-30.md), [40](bugs/transport-40.md), [41](bugs/transport-41.md), [42](bugs/transport-42.md), [43](bugs/transport-43.md), [44](bugs/transport-44.md), [45](bugs/transport-45.md), [46](bugs/transport-46.md), [47](bugs/transport-47.md), [48](bugs/transport-48.md), [49](bugs/transport-49.md), [50](bugs/transport-50.md), [51](bugs/transport-51.md), [60](bugs/transport-60.md), [62](bugs/transport-62.md), [63](bugs/transport-63.md), [64](bugs/transport-64.md), [65](bugs/transport-65.md), [70](bugs/transport-70.md), [80](bugs/transport-80.md), [90](bugs/transport-90.md), [110](bugs/transport-110.md), [130](bugs/transport-130.md), [140](bugs/transport-140.md), [160](bugs/transport-160.md), [170](bugs/transport-170.md), [172](bugs/transport-172.md), [180](bugs/transport-180.md), [190](bugs/transport-190.md), [191](bugs/transport-191.md), [200](bugs/transport-200.md), [220](bugs/transport-220.md) |
 | verdict | [1](bugs/verdict-1.md), [2](bugs/verdict-2.md), [3](bugs/verdict-3.md), [4](bugs/verdict-4.md), [5](bugs/verdict-5.md), [6](bugs/verdict-6.md), [7](bugs/verdict-7.md), [8](bugs/verdict-8.md), [9](bugs/verdict-9.md), [10](bugs/verdict-10.md), [11](bugs/verdict-11.md), [12](bugs/verdict-12.md), [13](bugs/verdict-13.md), [14](bugs/verdict-14.md), [15](bugs/verdict-15.md), [16](bugs/verdict-16.md), [17](bugs/verdict-17.md), [18](bugs/verdict-18.md), [19](bugs/verdict-19.md), [20](bugs/verdict-20.md), [21](bugs/verdict-21.md), [22](bugs/verdict-22.md), [23](bugs/verdict-23.md), [24](bugs/verdict-24.md), [25](bugs/verdict-25.md), [26](bugs/verdict-26.md), [27](bugs/verdict-27.md), [28](bugs/verdict-28.md), [29](bugs/verdict-29.md), [30](bugs/verdict-30.md), [40](bugs/verdict-40.md), [50](bugs/verdict-50.md), [60](bugs/verdict-60.md), [70](bugs/verdict-70.md), [80](bugs/verdict-80.md), [81](bugs/verdict-81.md), [90](bugs/verdict-90.md), [91](bugs/verdict-91.md), [92](bugs/verdict-92.md), [93](bugs/verdict-93.md), [94](bugs/verdict-94.md), [100](bugs/verdict-100.md), [101](bugs/verdict-101.md), [102](bugs/verdict-102.md), [103](bugs/verdict-103.md), [110](bugs/verdict-110.md), [111](bugs/verdict-111.md), [120](bugs/verdict-120.md), [121](bugs/verdict-121.md), [130](bugs/verdict-130.md), [131](bugs/verdict-131.md), [140](bugs/verdict-140.md), [141](bugs/verdict-141.md), [160](bugs/verdict-160.md), [161](bugs/verdict-161.md), [162](bugs/verdict-162.md), [163](bugs/verdict-163.md), [170](bugs/verdict-170.md), [171](bugs/verdict-171.md), [172](bugs/verdict-172.md), [173](bugs/verdict-173.md), [180](bugs/verdict-180.md) |
-| writes | [1](bugs/writes-1.md), [2](bugs/writes-2.md), [3](bugs/writes-3.md), [4](bugs/writes-4.md), [6](bugs/writes-6.md), [7](bugs/writes-7.md), [8](bugs/writes-8.md), [9](bugs/writes-9.md), [10](bugs/writes-10.md), [11](bugs/writes-11.md), [13](bugs/writes-13.md), [14](bugs/writes-14.md), [15](bugs/writes-15.md), [16](bugs/writes-16.md), [17](bugs/writes-17.md), [18](bugs/writes-18.md), [19](bugs/writes-19.md), [20](bugs/writes-20.md), [21](bugs/writes-21.md), [22](bugs/writes-22.md), [23](bugs/writes-23.md), [30](bugs/writes-30.md), [31](bugs/writes-31.md), [32](bugs/writes-32.md), [33](bugs/writes-33.md), [40](bugs/writes-40.md), [41](bugs/writes-41.md), [42](bugs/writes-42.md), [50](bugs/writes-50.md), [51](bugs/writes-51.md), [52](bugs/writes-52.md), [53](bugs/writes-53.md), [54](bugs/writes-54.md), [55](bugs/writes-55.md), [60](bugs/writes-60.md), [61](bugs/writes-61.md), [62](bugs/writes-62.md), [70](bugs/writes-70.md), [90](bugs/writes-90.md), [100](bugs/writes-100.md) |
+| writes | [1](bugs/writes-1.md), [2](bugs/writes-2.md), [3](bugs/writes-3.md), [4](bugs/writes-4.md), [6](bugs/writes-6.md), [7](bugs/writes-7.md), [8](bugs/writes-8.md), [9](bugs/writes-9.md), [10](bugs/writes-10.md), [11](bugs/writes-11.md), [13](bugs/writes-13.md), [14](bugs/writes-14.md), [15](bugs/writes-15.md), [16](bugs/writes-16.md), [17](bugs/writes-17.md), [18](bugs/writes-18.md), [19](bugs/writes-19.md), [20](bugs/writes-20.md), [21](bugs/writes-21.md), [22](bugs/writes-22.md), [23](bugs/writes-23.md), [30](bugs/writes-30.md), [31](bugs/writes-31.md), [32](bugs/writes-32.md), [33](bugs/writes-33.md), [40](bugs/writes-40.md), [41](bugs/writes-41.md), [42](bugs/writes-42.md), [50](bugs/writes-50.md), [51](bugs/writes-51.md), [52](bugs/writes-52.md), [53](bugs/writes-53.md), [54](bugs/writes-54.md), [55](bugs/writes-55.md), [60](bugs/writes-60.md), [61](bugs/writes-61.md), [62](bugs/writes-62.md), [70](bugs/writes-70.md), [90](bugs/writes-90.md), [100](bugs/writes-100.md), [463](bugs/writes-463.md), [800](bugs/writes-800.md), [801](bugs/writes-801.md), [803](bugs/writes-803.md) |
 
 These were fixed after `df229703`:
 

@@ -8,7 +8,7 @@ Status: open. Listed as `commit/4`.
 
 **Cause.** `finish` proposes the pending change again, which is charged again. It may overdraw only for a tombstone or a prune.
 
-**Fix.** None has been tried. Copies of one write could be charged once.
+**Fix.** None yet. We let any conditional write that has a permit overdraw, as a prune does. The test passed, but on the real programs the finished copy was charged beside the pending one. That spent the quota, so that writes to other blocks were refused too, and the change was taken out. Copies of one write must also be charged once.
 
 **Cost.** None.
 

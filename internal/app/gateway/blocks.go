@@ -182,6 +182,10 @@ func readBody(r *http.Request) ([]byte, error) {
 	if r.Header.Get("Content-Range") != "" {
 		return nil, fmt.Errorf("%w: a block is written whole, not by Content-Range", client.ErrBadInput)
 	}
+	// net/http gives such a request an empty body, whatever follows its headers.
+	if r.Method == http.MethodPut && r.ProtoMajor == 1 && r.ContentLength == 0 && r.Header.Get("Content-Length") == "" {
+		return nil, errNoLength
+	}
 	if r.ContentLength > proof.MaxBlockBytes {
 		return nil, client.ErrTooLarge
 	}

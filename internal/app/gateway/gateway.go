@@ -231,9 +231,10 @@ func checkQuery(r *http.Request) error {
 }
 
 var (
-	errToken   = errors.New(`a write needs "Authorization: Bearer TOKEN", with the token in the gateway's gateway.token`)
-	errMethod  = errors.New("method not allowed")
-	errEncoded = errors.New("a block is stored as it is sent, and served without a Content-Encoding; leave that header out, and send the bytes that readers should get")
+	errToken    = errors.New(`a write needs "Authorization: Bearer TOKEN", with the token in the gateway's gateway.token`)
+	errMethod   = errors.New("method not allowed")
+	errNoLength = errors.New("a PUT needs a Content-Length, which is 0 for an empty block, or a chunked body in HTTP/1.1")
+	errEncoded  = errors.New("a block is stored as it is sent, and served without a Content-Encoding; leave that header out, and send the bytes that readers should get")
 )
 
 func status(err error) int {
@@ -243,6 +244,8 @@ func status(err error) int {
 		return http.StatusUnauthorized
 	case is(errMethod):
 		return http.StatusMethodNotAllowed
+	case is(errNoLength):
+		return http.StatusLengthRequired
 	case is(errEncoded):
 		return http.StatusUnsupportedMediaType
 	case is(client.ErrUnknown): // before any cause that it wraps: the write may have happened

@@ -89,9 +89,6 @@ func TestAnUnfinishedWriteIsFetchedAboutOnce(t *testing.T) {
 
 // The near writer saves the block twenty times a second, each time with a revision from its clock.
 func TestANearWriterDoesNotStarveADistantOne(t *testing.T) {
-	if knownbug.Open(t, "writes-463", "the distant write failed: .*(too few members|kept getting ahead)") {
-		return
-	}
 	c := newLiveCohort(t)
 	for seat := range c.trips {
 		c.trips[seat] = 300 * time.Millisecond
@@ -221,5 +218,27 @@ func TestFormerMembersCannotPassOffAForgeryAsFresh(t *testing.T) {
 	reading, err := reader.Read(link, quorum.Read{Block: forged.Proposal.Block()})
 	if err == nil && reading.Ref() == forged.Proposal.Ref() && reading.Fresh && !reading.Unsure && reading.Verdict() != proof.Unanchored {
 		t.Errorf("the forgery is read as fresh and %v", reading.Verdict())
+	}
+}
+
+// The guest has its votes before the members learn of its revocation, and publishes afterwards.
+func TestAWriteThatWasProvenBeforeItsRevocationIsNotSavedAfterIt(t *testing.T) {
+	if knownbug.Open(t, "writes-804", "the revoked key's write has become the newest") {
+		return
+	}
+	c := newLiveCohort(t)
+	first := c.save(t, "atlas", []byte("first edition"))
+	late := c.byGuest(first.Revision().Seq+1, "late")
+	c.plant(t, late, 0, 1, 2, 3, 4, 5, 6)
+	for seat, m := range c.members {
+		m.MayWrite = func(*proof.Bid, *proof.Change) error { return wire.ErrForbidden }
+		c.handle(seat, proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *c.Prove(&late.Proposal)}})
+	}
+	reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas"), Strict: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if reading.Ref() != first.Ref() {
+		t.Error("the revoked key's write has become the newest")
 	}
 }

@@ -47,6 +47,7 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 // ask asks every member for its head and some for the bytes. If it finds nothing that
 // it may return, it tries again for as long as there is reason to expect a change.
 func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
+	successions := len(c.verifier.Successions())
 	r := newRead(c.approach(link, q.Block), q)
 	r.patient, r.inLine, r.largest = q.Patient, q.InLine, c.sizes.begin()
 	if err := r.heed(wire.Read); err != nil {
@@ -69,6 +70,9 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		r.turnToLeavers()
 		r.backUp()
 		r.writeBack()
+		if r.misjudged(successions) {
+			return c.ask(link, q)
+		}
 		reading, final, err := r.conclude()
 		if err != nil && !r.Revision.IsZero() && !r.tally.Best().IsZero() { // whoever shows the proof may have missed a prune
 			if order, _ := r.findOrder(); !order.IsZero() {

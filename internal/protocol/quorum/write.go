@@ -116,6 +116,7 @@ type write struct {
 
 	above     proof.Revision   // the highest that a writer is known to have signed; it never falls within a term
 	rumours   []proof.Revision // higher ones that only liars may have shown, and that members may not take yet
+	losses    int              // how often it has been outbid, if it has no condition
 	doubted   int              // how often it has dropped those on the word of too few members
 	outbidBy  []proof.Key      // the members that have outbid it in those rounds
 	sent      proof.Revision   // of the first proposal that carried our change
@@ -199,7 +200,11 @@ func (w *write) unconditional() (proof.Verified, error) {
 		return proof.Verified{}, err
 	}
 	w.raise(w.Change.Parent) // anew for each attempt, since the last may have gone by a route from before the parent's term
+	w.bidAhead()
 	v, err := w.vote(w.bid(), w.Change, w.Bytes, nil)
+	if errors.Is(err, errOutbid) {
+		w.losses++
+	}
 	if err != nil {
 		return v, err
 	}
@@ -275,7 +280,7 @@ func (w *write) weighRumours() {
 // Each bid is above the last, so the revision that is saved is the highest that the write has signed.
 func (w *write) bid() proof.Bid {
 	ch := &w.route.Charter
-	seq := uint64(max(w.link.Now().Sub(ch.Anchor.Epoch.Time.Std()).Microseconds(), 1))
+	seq := w.clockSeq()
 	if w.above.Term == ch.Term {
 		seq = max(seq, w.above.Seq+1+uint64(w.Change.ID[0]%16))
 	}
@@ -287,6 +292,20 @@ func (w *write) bid() proof.Bid {
 	}
 }
 
+func (w *write) clockSeq() uint64 {
+	return uint64(max(w.link.Now().Sub(w.route.Charter.Anchor.Epoch.Time.Std()).Microseconds(), 1))
+}
+
+// bidAhead raises the next bid by a round trip for each race after the first that the write has lost. A clock reading
+// is stale when it arrives, so a nearer writer that keeps writing would otherwise be ahead every time.
+// It stays among the plain seqs, which every member takes at once.
+func (w *write) bidAhead() {
+	if term := w.route.Charter.Term; w.losses > 1 && w.above.Term == term {
+		lead := min(time.Duration(w.losses-1)*w.trip, callTimeout) // no proposal is waited for longer
+		w.raise(proof.Revision{Term: term, Seq: min(max(w.clockSeq(), w.above.Seq)+uint64(lead.Microseconds()), wire.PlainSeq)})
+	}
+}
+
 func (w *write) raise(r proof.Revision) {
 	if r.After(w.above) || w.above.Term > w.route.Charter.Term {
 		w.above = r
@@ -295,6 +314,9 @@ func (w *write) raise(r proof.Revision) {
 
 // vote turns a change into a proof, under a reservation if there is one.
 func (w *write) vote(bid proof.Bid, change proof.Change, bytes []byte, under *proof.Reservation) (proof.Verified, error) {
+	if err := w.link.Err(); err != nil { // the link would still send the proposal, which could then take effect
+		return proof.Verified{}, err
+	}
 	if change.Parent.Term > bid.Revision.Term {
 		// The writer has seen a later term than this route's, so the route is stale.
 		w.route.openAt.Store(0)
