@@ -54,17 +54,16 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [protocol-479](bugs/protocol-479.md): An exported proof becomes unanchored once its stewards have been replaced
 - [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
 - [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count
-- [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
+- [stewards-701](bugs/stewards-701.md): Whoever keeps getting new identities captures a chosen cohort in the end
+- [stewards-700](bugs/stewards-700.md): An expired invitation works again if every steward's clock is set back
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
-- [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can still replace a folder in a gap, or one that `add --replace` saves just then
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
 - [writes-804](bugs/writes-804.md): A write that had its votes before a `revoke` can be saved after it
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
-- [handover-522](bugs/handover-522.md): A gap is written off while members that returned just in time are being merged
 - [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
@@ -80,7 +79,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
-- [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
+- [repair-702](bugs/repair-702.md): Each new term can restart a leaver's wait, so `leave` has no bound amid outages
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
 - [transport-100](bugs/transport-100.md): While mute addresses never stop coming, a dial that needs over a second can starve
 - [transport-743](bugs/transport-743.md): Strangers who send or draw 30 to 64 Mbit/s can have slow writers and long reads evicted
@@ -262,6 +261,10 @@ These were fixed after `df229703`:
 - [store-488](bugs/store-488.md): A store learns that it has no free inodes only when it needs one, so one write can exit with 6
 - [store-484](bugs/store-484.md): Anyone's listings can push a large collection's names out of a member's 128 MiB, and one that was too large is refused until a restart
 - [archive-520](bugs/archive-520.md): In an outage, `put` called sound input bad
+- [handover-522](bugs/handover-522.md): A gap is written off while members that returned just in time are being merged
+- [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
+- [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
+- [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
 - [outside-521](bugs/outside-521.md): The test of two short absences had two long ones
 - [outside-523](bugs/outside-523.md): The check from outside forbade a mark that P48 demands
 - [archive-620](bugs/archive-620.md): A stall during a second `move` wrote old revisions over the newest

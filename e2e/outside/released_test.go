@@ -18,10 +18,12 @@ import (
 )
 
 // unpackReleased returns the network that 7df0df12 founded and filled, as testdata/released/make.sh left it. Nothing runs yet.
-func unpackReleased(t *testing.T) *network {
+func unpackReleased(t *testing.T) *network { return unpackRelease(t, "7df0df12") }
+
+func unpackRelease(t *testing.T, release string) *network {
 	n := &network{t: t, dir: begin(t)}
 	t.Cleanup(n.stop)
-	if out, err := exec.Command("tar", "-xf", "testdata/released/7df0df12.tar.xz", "--no-same-owner", "-C", n.dir).CombinedOutput(); err != nil {
+	if out, err := exec.Command("tar", "-xf", "testdata/released/"+release+".tar.xz", "--no-same-owner", "-C", n.dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	n.shunOldPorts()
@@ -112,6 +114,12 @@ func (n *network) matching(pattern string) []string {
 // keepsAllThatWasReleased reads back every history, revision, folder and verdict that the released program recorded.
 func (n *network) keepsAllThatWasReleased() {
 	n.t.Helper()
+	// A writer's own copy has no stamp, so under every release one of level 4 becomes unanchored once its term has ended.
+	n.keepsAll("unanchored")
+}
+
+func (n *network) keepsAll(unstamped string) {
+	n.t.Helper()
 	s := script{n.t, n, n.Home}
 	for _, path := range n.matching("answers/*") {
 		command, subject, _ := strings.Cut(filepath.Base(path), "-")
@@ -141,8 +149,7 @@ func (n *network) keepsAllThatWasReleased() {
 	}
 	s.exits(absent, "get", "withdrawn")
 	for _, proof := range n.matching("unstamped/*") {
-		// A writer's own copy has no stamp, so under every release it becomes unanchored once its term has ended.
-		if verdict := s.answers("verdict", "verify", proof)["verdict"]; verdict != "unanchored" {
+		if verdict := s.answers("verdict", "verify", proof)["verdict"]; verdict != unstamped {
 			n.t.Errorf("%s is %v", proof, verdict)
 		}
 		if _, err := os.Stat(filepath.Join(n.dir, "files", filepath.Base(proof))); err != nil { // it was pruned
@@ -208,6 +215,23 @@ func TestAReleasedNetworkStartsWithItsCommandLinesAndIsRaisedByAVote(t *testing.
 		}
 		return nil
 	})
+}
+
+func TestANetworkOfLevel5IsRaisedToLevel6(t *testing.T) {
+	n := unpackRelease(t, "fb212bf2")
+	n.takeCommandLines()
+	n.start(n.Nodes...)
+	n.awaitAllWell()
+	n.awaitLevels("it is at its old level, and can rise", func(l levels) bool { return l.Level == 5 && l.CanRise })
+	n.keepsItsWriters("before the raise")
+	n.vote(func() {}, "raise-level", "6")
+	n.awaitLevels("the level has risen", func(l levels) bool { return l.Level == 6 })
+	n.kill(n.Nodes...)
+	n.start(n.Nodes...)
+	n.awaitAllWell()
+	n.awaitLevels("the level has lasted", func(l levels) bool { return l.Level == 6 })
+	n.keepsAll("undated") // which a proof of level 5 without a stamp stays
+	n.keepsItsWriters("after the raise")
 }
 
 // awaitTurn waits until no other test process runs its copy of the released network by up, which runs only one copy at a time.

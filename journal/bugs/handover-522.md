@@ -1,6 +1,6 @@
 # handover-522: A gap is written off while members that returned just in time are being merged
 
-Status: open.
+Status: fixed.
 
 **Found by.** A reading of the ledger, in the study of [outside-521](outside-521.md).
 
@@ -8,10 +8,9 @@ Status: open.
 
 **Cause.** `writtenOff` goes by the time for which the members have looked, and not by whether the stewards hear the missing again.
 
-**Fix.** None was tried. The write-off could wait for one handover's time after the missing are heard, once for each gap. All stewards must agree on when a charter is issued, so that takes a new level of the ledger's rules.
+**Fix.** From level 6, the write-off waits for three handover times after a member of a missing term returns with its store. That adds at most t such waits, so members who come and go cannot keep a gap open. A vote, or t members with nobody left to ask, still ends it at once.
+No cure without a level was found. Members can stop the old rule's clock only by saying that they are full or gone, and that moves their seats.
 
-**Cost.** None.
+**Cost.** A new level, below which the bug remains. A write-off can come 45 minutes later with the public timings, and at most 3.75 hours later.
 
-**Test.** `TestAGapIsNotWrittenOffWhileThoseWhoHaveReturnedAreMerged` in `internal/protocol/ledger`.
-
-**Meanwhile.** Bring missing members back an hour or more before the write-off.
+**Test.** `TestAGapIsNotWrittenOffWhileThoseWhoHaveReturnedAreMerged` and `TestMembersThatKeepReturningDelayAWriteOffOnlySoLong` in `internal/protocol/ledger`.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The test founds a network with the timers of `up` and the write-off of 40 s that it names. Its faults, load, seeds and rules are unchanged.
 
-**Cost.** The founding takes a few seconds more. A host on which the sleepers cannot be merged in about 15 s still gets a write-off, by [handover-522](handover-522.md).
+**Cost.** The founding takes a few seconds more. Below level 6, a host on which the sleepers cannot be merged in about 15 s still gets a write-off, by [handover-522](handover-522.md).
 
 **Test.** `TestTwoShortAbsencesExcuseNoStaleRead` in `e2e/outside`.

@@ -79,17 +79,10 @@ type shownInvitation struct {
 	CancelledBy []proof.Key `json:"cancelled_by,omitempty"`
 }
 
-// isStopped reports whether an invitation is cancelled, whichever of the inviters made it.
-// The ledger learns who did only when it is first used.
-func isStopped(status *record.InvitationStatus, inviters []proof.Key) bool {
-	uncancelled := func(inviter proof.Key) bool { return !slices.Contains(status.CancelledBy, inviter) }
-	return status.Cancelled() || status.Invitation == nil && !slices.ContainsFunc(inviters, uncancelled)
-}
-
 func showInvitation(status record.InvitationStatus, inviters []proof.Key) shownInvitation {
 	shown, in := shownInvitation{ID: status.ID, State: "cancelled", Used: status.Used}, status.Invitation
 	if in == nil {
-		if !isStopped(&status, inviters) {
+		if !status.Stopped(inviters) {
 			shown.State, shown.CancelledBy = "open unless made by", status.CancelledBy
 		}
 		return shown
@@ -114,11 +107,11 @@ func showInvitation(status record.InvitationStatus, inviters []proof.Key) shownI
 
 func (*listInvitationsCommand) Run(ctx context.Context, g *globals) error {
 	return g.withCouncil(ctx, func(link rpc.Link, v *proof.Verifier) error {
-		inviters, err := council.Inviters(link, v)
+		known, err := council.Invitations(link, v)
 		if err != nil {
 			return fromStewards(err)
 		}
-		known, err := council.Invitations(link, v)
+		inviters, err := council.Inviters(link, v) // last, so that none is missed who was added before a cancellation
 		if err != nil {
 			return fromStewards(err)
 		}
@@ -177,14 +170,17 @@ func (cmd *cancelInvitationCommand) Run(ctx context.Context, g *globals) error {
 		if mayVote && !slices.Contains(makers, secret.Key()) {
 			return vote()
 		}
-		status, err := council.Cancel(link, v, secret, id)
-		if mayVote && (errors.Is(err, wire.ErrForbidden) || err == nil && !isStopped(status, makers)) { // it is another's, or may be
+		status, inviters, err := council.Cancel(link, v, secret, id)
+		if !own {
+			makers = inviters // one may have been added meanwhile
+		}
+		if mayVote && (errors.Is(err, wire.ErrForbidden) || err == nil && !status.Stopped(makers)) { // it is another's, or may be
 			return vote()
 		}
 		if err != nil {
 			return fmt.Errorf("cancel invitation %v: %w", id, fromStewards(err))
 		}
-		if !isStopped(status, makers) {
+		if !status.Stopped(makers) {
 			return fmt.Errorf("%w: the invitation %v is cancelled only if %s made it, which its id does not show; give the whole invitation, or have the stewards vote to cancel it",
 				client.ErrUnknown, id, secret.Key().Short())
 		}

@@ -205,18 +205,18 @@ func Invitations(link rpc.Link, v *proof.Verifier) (all []record.InvitationStatu
 	}
 }
 
-// Cancel has the ledger note that an inviter cancels an invitation, and returns what the ledger then has of it.
+// Cancel has the ledger note that an inviter cancels an invitation, and returns what the ledger then has of it, and who may then invite.
 // That stops the invitation only if this inviter made it. That it was stopped before is no error.
-func Cancel(link rpc.Link, v *proof.Verifier, inviter proof.Secret, invitation proof.Hash) (*record.InvitationStatus, error) {
+func Cancel(link rpc.Link, v *proof.Verifier, inviter proof.Secret, invitation proof.Hash) (*record.InvitationStatus, []proof.Key, error) {
 	tx := record.Sign(v.Genesis().Network, inviter, &record.Cancel{Invitation: invitation})
 	page, err := settle(link, v, tx, time.Time{}, &wire.ListInvitations{From: invitation}, func(page *wire.Invitations) bool {
 		status := statusIn(page, invitation)
 		return status.Overruled || slices.Contains(status.CancelledBy, inviter.Key())
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return statusIn(page, invitation), nil
+	return statusIn(page, invitation), page.Inviters, nil
 }
 
 // statusIn returns what a page that begins at an invitation has of it.

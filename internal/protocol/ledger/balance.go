@@ -17,11 +17,10 @@ const (
 	defaultCapacity = 4 * unitBytes
 )
 
-// weight is what p's inviter has vouched for, or less if p says that it has less.
-func (p *peer) weight() int {
-	capacity := min(p.granted, cmp.Or(p.Capacity, p.granted))
-	return int(min(max(capacity/unitBytes, 1), maxWeight))
-}
+// capacity is the bytes that p's inviter has vouched for, or fewer if p says that it has fewer.
+func (p *peer) capacity() int64 { return min(p.granted, cmp.Or(p.Capacity, p.granted)) }
+
+func (p *peer) weight() int { return int(min(max(p.capacity()/unitBytes, 1), maxWeight)) }
 
 // breadth returns how much of the id space lies under a prefix of a length.
 // Loads are sums of breadths, so that a split changes nobody's.
@@ -71,12 +70,12 @@ func (m move) from() *peer { return m.seats[m.i].peer }
 func (m move) gain() int { return clashes(m.seats, m.i, m.from()) - clashes(m.seats, m.i, m.to) }
 
 // helps reports whether m relieves a full peer, or evens out loads at no cost in clashes.
-func (m move) helps() bool {
+func (s *State) helps(m move) bool {
 	if m.to.Full || m.from().Full {
 		return !m.to.Full
 	}
 	size := breadth(m.prefix().Len)
-	return !m.seats[m.i].bare && m.gain() >= 0 && compareLoad(m.from(), -size, m.to, +size) >= 0
+	return !m.seats[m.i].bare && !s.cramped(m.to) && m.gain() >= 0 && compareLoad(m.from(), -size, m.to, +size) >= 0
 }
 
 // settled reports whether c can change a member for no pressing reason.
@@ -121,6 +120,9 @@ func (s *State) takeTurn(p *peer) {
 	switch {
 	case s.glutted(p):
 		m, retry = s.findTaker(p)
+	case s.hungry(p) && s.cramped(p):
+		s.turns.set(p.ID, p.backoff.until)
+		return
 	case s.hungry(p) && s.amidVacancies(p):
 		retry = true
 	case s.hungry(p):
@@ -154,7 +156,7 @@ func (s *State) findSeat(p *peer) (best move, retry bool) {
 			continue
 		}
 		for i := range c.seats {
-			if m := (move{c, i, p}); m.helps() && m.better(best) {
+			if m := (move{c, i, p}); s.helps(m) && m.better(best) {
 				best = m
 			}
 		}
@@ -170,7 +172,7 @@ func (s *State) findTaker(p *peer) (best move, retry bool) {
 			retry = true
 			continue
 		}
-		if m := (move{c, i, s.heir(c.prefix(), c.seats, i)}); m.to != nil && m.helps() && m.better(best) {
+		if m := (move{c, i, s.heir(c.prefix(), c.seats, i)}); m.to != nil && s.helps(m) && m.better(best) {
 			best = m
 		}
 	}

@@ -214,6 +214,7 @@ func (s *State) supersede(c *cohort, successors ...*cohort) {
 		if !slices.Contains(st.vacated, c.prefix()) {
 			st.vacated = append(st.vacated, c.prefix())
 		}
+		s.backOff(st.peer)
 		s.bookTurn(st.peer)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // writers returns how many members could take a write. Before level 5 the full were counted among them.
@@ -48,4 +49,37 @@ func (r *review) newcomers() (n int) {
 		}
 	}
 	return n
+}
+
+// A backoff remembers that a peer's seats did not fit. The peer has room again as soon as it has
+// released the bytes of the one that it gave up, and that is no sign that the next would fit.
+type backoff struct {
+	wait  proof.Duration
+	until proof.Time
+	grown bool // since the peer last had room
+}
+
+// backoffFactor is steep, since each try that fails costs two handovers and copies a seat twice.
+const backoffFactor = 4
+
+// cramped reports whether p should be given a seat only if a cohort needs it.
+func (s *State) cramped(p *peer) bool { return p.Full || s.clock.now < p.backoff.until }
+
+// backOff notes that p has lost a seat, if it is full. The first wait is short, since another program may have filled
+// the disk. The second outlasts the Release for which it keeps the bytes.
+// The longest is a Tenure, in which every seat moves anyway, and a Tenure without such a loss clears the record.
+func (s *State) backOff(p *peer) {
+	if s.Level() < record.Level6 || !p.Full || !p.seatable() {
+		return
+	}
+	b, now := &p.backoff, s.clock.now
+	if b.until.Add(s.timing.Tenure) <= now {
+		b.wait = 0
+	}
+	if b.wait == 0 {
+		b.wait = s.timing.Handover
+	} else if !b.grown { // seats that go one after another count once
+		b.wait = backoffFactor * min(max(b.wait, s.timing.Release), s.timing.Tenure/backoffFactor)
+	}
+	b.until, b.grown = now.Add(b.wait), true
 }

@@ -51,6 +51,9 @@ func (s *State) admit(a *record.Admission) (change, error) {
 		return nil, fmt.Errorf("%w: it was cancelled", record.ErrInvitation)
 	case s.expired(&in):
 		return nil, fmt.Errorf("%w: it expired at %v", record.ErrInvitation, in.Expires.Std().UTC())
+	case s.Level() >= record.Level6 && in.Expires != 0 && in.Expires <= s.passed():
+		return nil, fmt.Errorf("%w: it expired at %v, before most stewards' clocks went back; if that time has yet to come, put the clock of steward %s right, or replace that steward",
+			record.ErrInvitation, in.Expires.Std().UTC(), s.Council()[s.latestClock()].ID.Short())
 	case status.Used >= in.Uses:
 		return nil, fmt.Errorf("%w: all %d of its uses are spent", record.ErrInvitation, in.Uses)
 	}
@@ -138,7 +141,23 @@ func (s *State) addInviter(key proof.Key) (change, error) {
 	case len(v.inviters) >= record.MaxInviters:
 		return nil, fmt.Errorf("%w: a network has at most %d inviters", ErrEvidence, record.MaxInviters)
 	}
-	return func() { v.inviters = append(slices.Clip(v.inviters), key) }, nil
+	return func() {
+		if s.Level() >= record.Level6 {
+			v.keepStopped()
+		}
+		v.inviters = append(slices.Clip(v.inviters), key)
+	}, nil
+}
+
+// keepStopped cancels for good the unused invitations that every present inviter has cancelled.
+// They have been reported as cancelled, and the next inviter may be the one who made them.
+func (v *invitations) keepStopped() {
+	for _, known := range v.known {
+		if status := *known; !status.Cancelled() && status.Stopped(v.inviters) {
+			status.Overruled = true
+			v.put(status)
+		}
+	}
 }
 
 // removeInviter leaves alone the peers and collections that the inviter has admitted.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,66 +12,37 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
-// The peer fills up whenever it is seated, and has room again once it has released the seat's bytes.
-func TestAPeerThatIsSmallerThanASeatIsNotSeatedAgainAndAgain(t *testing.T) {
-	if knownbug.Open(t, "stewards-467", "the peer has taken and dropped a seat") {
-		return
-	}
-	const rounds = 8
-	n, seatings := newNetwork(t, 7), 0
-	small := n.join("", 16e6)
-	report := func(full bool) {
-		known, _ := n.Peer(small.id)
-		n.send(small.identity, &record.Enrol{Previous: known.Enrolment, VotingKey: known.VotingKey, Addrs: known.Addrs, CapacityBytes: small.capacity, Full: full})
-	}
-	for range rounds {
-		if n.run(2 * time.Minute); len(n.Seats(small.id)) > 0 {
-			seatings++
-			report(true)
-			n.until(10*time.Minute, "the full peer has no seat", func() bool { return len(n.Seats(small.id)) == 0 })
-			report(false)
-		}
-	}
-	if seatings > rounds/2 {
-		t.Errorf("the peer has taken and dropped a seat in %d rounds of %d", seatings, rounds)
-	}
-}
-
-func TestAnExpiredInvitationStaysExpiredWhenClocksAreSetBack(t *testing.T) {
-	if knownbug.Open(t, "stewards-483", "the expired invitation gives <nil>") {
+func TestAnExpiredInvitationStaysExpiredWhenEveryClockIsSetBack(t *testing.T) {
+	if knownbug.Open(t, "stewards-700", "the expired invitation gives <nil>") {
 		return
 	}
 	n, owner := newNetwork(t, 7), prooftest.Secret("late owner")
 	token := n.invite(record.Offer{For: record.ForCollections, Uses: 1, Expires: n.now.Add(proof.Duration(time.Minute))})
-	register := func() error { return n.try(n.sign(owner, &record.Register{Admission: token.Admit(owner.Key())})) }
 	n.run(2 * time.Minute)
-	n.setClocks(n.stewards, 0)
-	if err := register(); !errors.Is(err, record.ErrInvitation) {
-		t.Fatalf("while the clocks are right: %v", err)
-	}
-	n.setClocks(n.stewards[:3], -24*time.Hour)
-	if err := register(); !errors.Is(err, record.ErrInvitation) {
-		t.Errorf("with three clocks set back, the expired invitation gives %v", err)
+	n.setClocks(n.stewards, -24*time.Hour)
+	if err := n.try(n.sign(owner, &record.Register{Admission: token.Admit(owner.Key())})); !errors.Is(err, record.ErrInvitation) {
+		t.Errorf("the expired invitation gives %v", err)
 	}
 }
 
-// Three members are back a minute before a write-off's time is over, and it takes five minutes to merge them.
-func TestAGapIsNotWrittenOffWhileThoseWhoHaveReturnedAreMerged(t *testing.T) {
-	if knownbug.Open(t, "handover-522", "written off, though the missing were back in time") {
+// The gang has ten identities at a time. It keeps those that are candidates of its target, and replaces the others in every block.
+func TestNewIdentitiesDoNotCaptureAChosenCohort(t *testing.T) {
+	if knownbug.Open(t, "stewards-701", "the gang has captured its target") {
 		return
 	}
-	n := newNetwork(t, 10, public, func(g *proof.Genesis) { g.SeatsPerPeer = 1 })
-	sleepers, back := n.members(n.first())[:3], n.now.Add(n.g.Timing.WriteOff-proof.Duration(time.Minute))
-	n.loseOldMembers()
-	n.kill(sleepers...)
-	if n.run(back.Std().Sub(n.now.Std())); !n.first().Incomplete() {
-		t.Fatal("the cohort is not looking for them")
+	s := newSiege(t, 1, strategy{act: func(*siege, *peer, *cohort) {}})
+	g := s.gangs[0]
+	for range 500 {
+		s.step(func() {
+			for i, p := range g.peers {
+				if p.hasLot() && !slices.Contains(s.candidates(s.cohortOf(g.target).prefix()), p) {
+					s.depart(p)
+					g.peers[i] = s.newcomer(hugeDisk)
+				}
+			}
+		})
 	}
-	for _, p := range sleepers {
-		p.down = false
-	}
-	n.observe(n.stewards, false, sleepers...)
-	if n.run(5 * time.Minute); n.count(record.WrittenOff) > 0 {
-		t.Error("the gap is written off, though the missing were back in time")
+	if s.last(3); g.most > s.g.Faults() {
+		t.Errorf("the gang has captured its target, with %d seats", g.most)
 	}
 }

@@ -17,6 +17,7 @@ type peer struct {
 	record.Peer
 	silentTo    uint16         // a bit for each steward that does not hear it
 	silentAt    uptime         // when a quorum of them first did not
+	returnedAt  uptime         // when it was last heard after a whole Silence; zero below level 6
 	rekeyAt     uptime         // when its newest voting key may start terms
 	changed     proof.Term     // the newest epoch when it last did
 	handing     []proof.Prefix // the seats that it had when it departed
@@ -29,8 +30,9 @@ type peer struct {
 	round   uint64     // of the beacon, from whose seed its lot comes
 	lot     proof.Hash // which fixes its points on the ring; zero until that round
 
-	seats []*cohort // in order of prefix
-	load  int       // the sum of the breadths of those that are not bare
+	seats   []*cohort // in order of prefix
+	load    int       // the sum of the breadths of those that are not bare
+	backoff backoff
 
 	away        absences
 	vacated     []proof.Prefix // where it may have a place in a seat's line, or a term to hand over
@@ -157,7 +159,7 @@ func (s *State) Needs(id proof.Key) bool {
 
 // update runs edit on p, and brings up to date all that depends on p.
 func (s *State) update(p *peer, edit func()) {
-	was, before := p.seatable(), p.Peer
+	was, before, capacity := p.seatable(), p.Peer, p.capacity()
 	s.count(p, -1)
 	edit()
 	p.changed = s.history.epochs
@@ -176,6 +178,13 @@ func (s *State) update(p *peer, edit func()) {
 	}
 	if p.Presence != record.Silent {
 		s.silences.cancel(p.ID)
+	}
+	if s.Level() >= record.Level6 && before.Presence != record.Live && p.live() && s.absentAt(p) <= s.clock.up {
+		p.returnedAt = s.clock.up
+	}
+	p.backoff.grown = p.backoff.grown && p.Full
+	if p.capacity()/2 >= capacity { // what did not fit says nothing of so much larger a disk
+		p.backoff = backoff{}
 	}
 	s.notePresence(p, before)
 	s.bookTurn(p)
@@ -259,10 +268,15 @@ func (s *State) listen(p *peer, silentTo uint16) {
 		s.update(p, func() { p.silentAt = s.clock.up })
 	case silent && p.live():
 		s.update(p, func() { p.Presence, p.silentAt = record.Silent, s.clock.up })
-		s.silences.set(p.ID, s.clock.up+span(s.timing.Silence-proof.Duration(SilentAfter(s.timing))))
+		s.silences.set(p.ID, s.absentAt(p))
 	case !silent && (p.Presence == record.Silent || p.Presence == record.Absent):
 		s.update(p, func() { p.Presence = record.Live })
 	}
+}
+
+// absentAt returns when p's last silence makes it absent, unless an outage excuses it.
+func (s *State) absentAt(p *peer) uptime {
+	return p.silentAt + span(s.timing.Silence-proof.Duration(SilentAfter(s.timing)))
 }
 
 // unheard reports whether a quorum of the stewards do not hear p.

@@ -266,7 +266,28 @@ func (r *review) healed() bool {
 // stewards have voted to end it, or it has had its time and there is no outage, after which the missing may well return.
 func (r *review) writtenOff() bool {
 	return r.charter.Incomplete() && r.isReady() && (bits.OnesCount16(r.exhausted) >= r.genesis.Threshold || r.abandoned ||
-		r.search.running() && r.elapsed(max(r.search.since+span(r.timing.WriteOff)-r.search.before, r.outage.until)))
+		r.search.running() && r.elapsed(r.searchEnds()))
+}
+
+// searchEnds returns when a running search has had its time. A missing member that has just returned with its store
+// gets as long to be merged as old members get in any handover. It takes at most t of them to heal a term,
+// so t such waits are the most that members who keep coming and going can add.
+func (r *review) searchEnds() uptime {
+	due := max(r.search.since+span(r.timing.WriteOff)-r.search.before, r.outage.until)
+	ends, patience := due, stallLimit*span(r.timing.Handover)
+	for _, ch := range r.past {
+		for _, m := range ch.Members {
+			if p := r.peers[m.ID]; ch.Term < r.charter.Gap.To && p != nil && p.Store == m.Store && r.cameBack(p) {
+				ends = max(ends, p.returnedAt+patience)
+			}
+		}
+	}
+	return min(ends, due+uptime(r.genesis.Threshold)*patience)
+}
+
+// cameBack reports whether p has returned from an absence, other than one that began when it was a member of this open term.
+func (r *review) cameBack(p *peer) bool {
+	return p.returnedAt != 0 && !(r.charter.Seat(p.ID) >= 0 && r.readyAt <= p.silentAt && p.silentAt < p.returnedAt)
 }
 
 func (r *review) halfSpent() bool {
@@ -328,7 +349,7 @@ func (r *review) rotate() bool {
 			continue
 		}
 		p := r.heir(r.prefix(), r.seats, i)
-		if p != nil && (st.Leaving || !p.Full && clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
+		if p != nil && (st.Leaving || !r.cramped(p) && clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
 			r.seats[i] = r.pass(r.prefix(), st, p)
 			return true
 		}

@@ -90,7 +90,7 @@ func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
 		}
 		// Keeping operators apart is not worth over twice a peer's share.
 		flaws := clashes(seats, i, p)
-		if p.load > 2*s.fairLoad(p) {
+		if p.load > 2*s.fairLoad(p) || s.cramped(p) {
 			flaws = proof.MaxSigners
 		}
 		if p.Full {

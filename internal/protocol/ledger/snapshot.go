@@ -133,6 +133,9 @@ func (im *image) Code(c *codec.Coder) {
 	if im.Level() >= record.Level5 {
 		im.codeLevel5(c)
 	}
+	if im.Level() >= record.Level6 {
+		im.codeLevel6(c)
+	}
 }
 
 // codeLevel5 codes the state that level 5 has added, which is zero when a network is raised to it.
@@ -140,6 +143,16 @@ func (im *image) Code(c *codec.Coder) {
 func (im *image) codeLevel5(c *codec.Coder) {
 	im.codeHorizons(c)
 	im.spills.Code(c)
+}
+
+// codeLevel6 is the like for level 6.
+func (im *image) codeLevel6(c *codec.Coder) {
+	for _, p := range im.roll {
+		codec.Uint(c, &p.returnedAt)
+		codec.Uint(c, &p.backoff.wait)
+		codec.Uint(c, &p.backoff.until)
+		c.Bool(&p.backoff.grown)
+	}
 }
 
 // index rebuilds what a snapshot leaves out.

@@ -95,7 +95,7 @@ type InvitationStatus struct {
 	ID          proof.Hash  // the invitation's hash
 	Invitation  *Invitation // nil if it has never been used
 	Used        int
-	Overruled   bool        // the stewards have cancelled it
+	Overruled   bool        // the stewards have cancelled it, or all the inviters of an earlier time
 	CancelledBy []proof.Key // the inviters who have asked for that, of whom only its own counts
 }
 
@@ -110,6 +110,13 @@ func (s *InvitationStatus) Code(c *codec.Coder) {
 // Cancelled reports whether the invitation is known to admit nobody more.
 func (s *InvitationStatus) Cancelled() bool {
 	return s.Overruled || s.Invitation != nil && slices.Contains(s.CancelledBy, s.Invitation.Inviter)
+}
+
+// Stopped reports whether the invitation is cancelled, whichever of the inviters made it.
+// The ledger learns who did only when it is first used.
+func (s *InvitationStatus) Stopped(inviters []proof.Key) bool {
+	uncancelled := func(inviter proof.Key) bool { return !slices.Contains(s.CancelledBy, inviter) }
+	return s.Cancelled() || s.Invitation == nil && !slices.ContainsFunc(inviters, uncancelled)
 }
 
 // A Token is an invitation with its bearer's secret. The secret never reaches

@@ -17,9 +17,11 @@ const (
 	Level4 Level = 4
 	// Level5 is the first level that a network can be raised to.
 	Level5 Level = 5
+	// Level6 changes only rules of the ledger, and no message or store.
+	Level6 Level = 6
 
 	// NewestLevel is the highest level that this program supports. New networks begin at it.
-	NewestLevel = Level5
+	NewestLevel = Level6
 )
 
 // ErrTooOld reports a network whose level is above this program's.

@@ -1,0 +1,15 @@
+# stewards-700: An expired invitation works again if every steward's clock is set back
+
+Status: open.
+
+**Found by.** The work on [stewards-483](stewards-483.md).
+
+**How it showed.** In a test of the ledger, an invitation that has expired admits once all four clocks are a day behind. That breaks P72.
+
+**Cause.** Invitations are judged by the stewards' clocks, so that a false step ahead spoils none for good.
+
+**Fix.** None can exist while P74 holds. Clocks that were a day ahead from the founding and are put right give the stewards the same readings and messages, and then the invitation must admit. To go by the latest time ever shown would refuse every invitation with an expiry for as long as the clocks were once ahead, which can be years.
+
+**Cost.** None.
+
+**Test.** `TestAnExpiredInvitationStaysExpiredWhenEveryClockIsSetBack` in `internal/protocol/ledger`.
