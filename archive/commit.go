@@ -178,9 +178,13 @@ func (a *Archive) isWrittenOff(ctx context.Context, name string) bool {
 // What a gap in the base hides was saved before the Add began, and so is no rival. A gap that has opened since may hide one, and refuses the write.
 func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base) (saved *client.Block, _ error) {
 	var unknown error
+	var unknownOn proof.Revision // the parent of the first attempt that may have taken effect
 	err := a.persist(ctx, func() (err error) {
 		saved, err = a.put(ctx, a.blocks, name, m.encode(), on.condition())
 		if errors.Is(err, client.ErrUnknown) {
+			if unknown == nil {
+				unknownOn = on.parent
+			}
 			unknown = err
 			return err
 		} else if !errors.Is(err, client.ErrConflict) {
@@ -201,7 +205,7 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base)
 		case change.Content == on.content && !on.holds.Revision.IsZero() || m.adopt(newest.Data): // an order to prune repeats the revision before it; our own write may have been cut short
 			on.follow(newest, nil)
 			return fmt.Errorf("%w: revision %v came first", client.ErrRefused, newest.Revision)
-		case change.Conditional && !change.Parent.After(on.parent): // it had our condition, which can hold only once
+		case change.Conditional && !change.Parent.After(unknownOn): // it had our condition, which can hold only once
 			unknown = nil
 		}
 		return errRival(name, on.parent, err)

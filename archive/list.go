@@ -83,14 +83,14 @@ func (a *Archive) List(ctx context.Context, strict bool) (*List, error) {
 }
 
 // Folders is List for a caller who needs the whole folders, and has the memory for them.
-// Doubtful reports that the list is not fresh: there may be more folders, or newer versions.
+// Doubtful reports that the list is not fresh, or is forked or unanchored: there may be more folders, or newer versions.
 func (a *Archive) Folders(ctx context.Context) (folders []*Folder, doubtful bool, _ error) {
 	l, err := a.list(ctx, false, func(f *Folder) { folders = append(folders, f) })
 	if err != nil {
 		return nil, false, err
 	}
 	slices.SortFunc(folders, func(f, g *Folder) int { return strings.Compare(f.Name, g.Name) })
-	return folders, !l.Fresh(), nil
+	return folders, !l.Fresh() || l.Forked || l.Unanchored, nil
 }
 
 // list also gives each folder to found, one at a time and in any order.

@@ -83,7 +83,7 @@ func (m *memory) Put(_ context.Context, name string, data []byte, o client.PutOp
 		return nil, client.ErrConflict
 	}
 	p := m.cohort.Commit(name, uint64(m.puts), data)
-	b := client.Block{Revision: p.Proposal.Revision, Size: len(data), Data: slices.Clone(data), Proof: p, Fresh: true, Kept: true}
+	b := client.Block{Revision: p.Proposal.Revision, Size: len(data), Data: slices.Clone(data), Proof: p, Fresh: true, Anchored: true, Kept: true}
 	m.stored += len(data)
 	m.revisions[name] = slices.Insert(history, 0, b)
 	return &b, nil

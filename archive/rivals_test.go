@@ -57,3 +57,47 @@ func TestAnAddUnderAFreeNameOverlooksNoRival(t *testing.T) {
 		}
 	}
 }
+
+// overtaken is a collection in which the first write of "tree" takes effect with an unknown outcome, and a rival follows it before the third.
+type overtaken struct {
+	*memory
+	writes int
+}
+
+func (c *overtaken) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
+	if name != "tree" {
+		return c.memory.Put(ctx, name, data, o)
+	}
+	switch c.writes++; c.writes {
+	case 1:
+		_, err := c.memory.Put(ctx, name, data, o)
+		c.revisions[name][0].Kept = false
+		return nil, errors.Join(err, client.ErrUnknown)
+	case 3:
+		rival, err := c.memory.Put(ctx, name, []byte("a rival"), o)
+		if err != nil {
+			return nil, err
+		}
+		rival.Proof.Proposal.Conditional, rival.Proof.Proposal.Parent = true, o.IfRevision
+	}
+	return c.memory.Put(ctx, name, data, o)
+}
+
+func TestAnAddThatARivalHasBuiltOnReportsNoConflict(t *testing.T) {
+	a, m := newArchive()
+	a.blocks = &overtaken{memory: m}
+	if _, err := a.Add(t.Context(), treeOf(t, "page"), "tree", AddOptions{}); !errors.Is(err, client.ErrUnknown) || len(m.revisions["tree"]) != 2 {
+		t.Errorf("it gives %v, and the name has %d revisions", err, len(m.revisions["tree"]))
+	}
+}
+
+func TestFoldersDoubtsAListThatIsForked(t *testing.T) {
+	a, m := newArchive()
+	add(t, a, treeOf(t, "page"), "tree")
+	for _, forked := range []bool{false, true} {
+		m.revisions[catalogueName][0].Anchored, m.revisions[catalogueName][0].Forked = true, forked
+		if _, doubtful, err := a.Folders(t.Context()); err != nil || doubtful != forked {
+			t.Errorf("the list is forked (%v): doubtful is %v, %v", forked, doubtful, err)
+		}
+	}
+}

@@ -304,4 +304,6 @@ These were fixed after `df229703`:
 - [archive-767](bugs/archive-767.md): `add` saved a disk that was unmounted during the upload as a deletion
 - [archive-768](bugs/archive-768.md): An `add` under a free name overlooked two kinds of rival
 - [archive-769](bugs/archive-769.md): After a write-off, `If-Match: *` and lists of tags still got 503
+- [archive-771](bugs/archive-771.md): `add` could report a conflict after it had taken effect
+- [archive-772](bugs/archive-772.md): `Archive.Folders` did not doubt a forked or unanchored list
 - [stewards-629](bugs/stewards-629.md): A steward whose log of consensus could not be read spun, and ignored SIGTERM
