@@ -8,7 +8,7 @@ Status: open. Listed as `leads/8`.
 
 **Cause.** All seven promises carry the pending bytes, in each of three rounds.
 
-**Fix.** None has been tried. Promises could leave the bytes out, to be fetched once.
+**Fix.** None has been tried. Promises could leave the bytes out, to be fetched once. Released clients discard a promise that lacks them, so that takes a new request, and with it a new [level](../../docs/upgrading.md).
 
 **Cost.** None.
 
