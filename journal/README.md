@@ -273,6 +273,9 @@ These were fixed after `df229703`:
 - [stewards-720](bugs/stewards-720.md): `findings` missed a second history until an intact steward restarted
 - [outside-721](bugs/outside-721.md): After a rollback, `up` took a replaced steward whose port had moved for lost
 - [stewards-722](bugs/stewards-722.md): Restored stewards forgot a cancellation or a carried motion, though the peers were running
+- [stewards-840](bugs/stewards-840.md): A steward that only lagged reported two histories
+- [stewards-841](bugs/stewards-841.md): A cancellation hurried a pending raise of the level
+- [stewards-842](bugs/stewards-842.md): The advice on `--without` did not say that writes can stay stopped
 - [stewards-561](bugs/stewards-561.md): A lying steward can keep three seconds of its line on each other steward's disk
 - [stewards-660](bugs/stewards-660.md): Stewards that remember votes which nobody holds any more stop the ledger
 - [reads-623](bugs/reads-623.md): An early backup of a home could not read its collection while the stewards were down

@@ -68,7 +68,14 @@ func (s *steward) lodge(due proof.Term) bool {
 		return false
 	}
 	newest := func() proof.Term { return ledger.Query(s.read, (*ledger.State).Status).Epoch }
+	// A steward that is catching up may have yet to see a raise, or the epoch that another has had made.
+	if newest() < due && s.engine.Sync(s.ctx) != nil {
+		return false
+	}
 	if newest() < due {
+		if ledger.Query(s.read, (*ledger.State).Levels).Next != 0 {
+			return false // an epoch would bring the raise nearer, so this waits for one that is made anyway
+		}
 		// A stamp makes an epoch at every level. This root is that of no proof.
 		if err := s.attest(&record.Stamps{Root: proof.Digest("lanternpost/lodge")}); err != nil || newest() < due {
 			return false

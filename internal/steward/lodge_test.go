@@ -36,13 +36,7 @@ func TestAPeerGivesAwayBackupsFromBeforeAnOperatorsDecision(t *testing.T) {
 			n := newNetwork(t)
 			first, owner := n.stewards[0], proof.NewSecret()
 			n.start(n.stewards...)
-			n.runPeer(t.TempDir(), n.genesis)
-			n.eventually("admit the peer", func() error {
-				if n.status(first).Peers[record.Live] == 0 {
-					return errors.New("none is live")
-				}
-				return nil
-			})
+			n.runOnePeer()
 			restore := n.backUpAll(n.stewards)
 			token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
 			c.cancel(n, token.Hash(n.genesis.Network))
@@ -76,4 +70,37 @@ func (n *network) launchUntilAHeartbeat(d *daemon) {
 	}
 	n.launch(d)
 	<-heard
+}
+
+// A steward answers a cancellation only after its attempt to lodge it, so each has had its chance to make an epoch.
+func TestCancellationsDoNotHurryARaiseOfTheLevel(t *testing.T) {
+	slow.Test(t)
+	n := newNetwork(t, func(g *proof.Genesis) { g.Rules = int(record.Level5) })
+	first := n.stewards[0]
+	n.start(n.stewards...)
+	n.runOnePeer()
+	before := n.status(first).Epoch
+	raise := record.Motion{Action: record.RaiseLevel, Level: record.Level6, Through: before + 3}
+	for _, d := range n.stewards[:3] {
+		n.eventually("vote", func() error {
+			_, err := council.Vote(rpc.NewLink(n.Context(), n.client), n.verifier, d.identity, &record.Vote{Motion: raise})
+			return err
+		})
+	}
+	for i, d := range n.stewards {
+		n.commit(d, n.inviter, &record.Cancel{Invitation: proof.Hash{byte(i)}})
+		if epoch := n.status(d).Epoch; epoch != before {
+			t.Fatalf("the level is to rise at epoch %d, and a cancellation has taken the ledger from %d to %d", raise.Through, before, epoch)
+		}
+	}
+}
+
+func (n *network) runOnePeer() {
+	n.runPeer(n.TempDir(), n.genesis)
+	n.eventually("admit the peer", func() error {
+		if n.status(n.stewards[0]).Peers[record.Live] == 0 {
+			return errors.New("none is live")
+		}
+		return nil
+	})
 }

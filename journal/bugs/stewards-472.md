@@ -13,7 +13,9 @@ Status: open. Listed as `K3` and `K4`.
 No rule can mend the case in which nobody who knows better can be heard, as in the test, which has no peer. Take two runs that are the same up to the backups. In one the stewards are then switched off. In the other they cancel an invitation, and are restored.
 At the next start they have the same disks and get the same messages. P54 has them go on in the first run, so they go on in the second. An excused steward is one more who is not heard.
 
-Some blocks still have no epoch, and so are forgotten though peers run: open votes, a raise of the level that waits for its epoch, and a peer's enrolment or leave that has changed no seat yet.
+Some blocks still have no epoch, and so are forgotten though peers run: open votes, a raise of the level that waits for its epoch, any decision while it waits ([stewards-841](stewards-841.md)), and a peer's enrolment or leave that has changed no seat yet.
+
+A peer also confirms a lodged epoch up to a second before it saves it. In an independent test, all nodes were killed just after a cancellation, the stewards were restored, and the invitation admitted a collection. The peer could save the epoch before it answers `ShowCouncil`; that has not been built.
 
 **Cost.** None.
 

@@ -44,7 +44,8 @@ func Explain(s *wire.Waiting) string {
 		flags = append(flags, "--without "+id.String())
 	}
 	remedy := fmt.Sprintf("Start what is missing, or check its address. If it is off for good, and only then, restart the waiting stewards with %s; "+
-		"whatever only the missing have of the ledger is then lost.", strings.Join(flags, " "))
+		"whatever only the missing have of the ledger is then lost. If that includes an epoch that a peer holds, as after a write, "+
+		"a cancellation or a carried motion, writes stay stopped until a newer copy of the ledger is found.", strings.Join(flags, " "))
 	switch {
 	case s.Wait == wire.WaitToBeLetIn:
 		return "is not in the council, and waits until the stewards have voted for it with `nominate`."

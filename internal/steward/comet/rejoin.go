@@ -167,11 +167,14 @@ func (e *Engine) rejoin(l rpc.Link, d *disk) (reports []report, cold bool, err e
 // screenCommits notes the stewards whose commits cannot be of the history on this disk.
 // It takes those that are above the last block out of their reports, since this steward would sit out blocks that never come.
 func (e *Engine) screenCommits(d *disk, reports []report) {
+	// If the present keys have served before, only the ledger can tell which of their terms this disk is in.
+	// It is asked first, so that it is no later than the validators.
+	unsure := hasReturned(e.Verifier) && e.machine.Behind()
 	own, err := d.states().Load()
 	if err != nil || own.IsEmpty() {
 		return
 	}
-	chain, inOffice := chainID(e.Verifier.Genesis()), len(e.Verifier.Successions()) > 0 && e.inOffice(own.Validators)
+	chain, inOffice := chainID(e.Verifier.Genesis()), !unsure && len(e.Verifier.Successions()) > 0 && e.inOffice(own.Validators)
 	blocks := d.blocks()
 	for _, r := range reports {
 		commit, err := parseCommit(r.Commit)
@@ -185,6 +188,21 @@ func (e *Engine) screenCommits(d *disk, reports []report) {
 		}
 		e.standing.compared(r.from.ID, parted, blocks.Height())
 	}
+}
+
+// hasReturned reports whether the keys of the present council have given way to others before.
+func hasReturned(v *proof.Verifier) bool {
+	serving, before := v.Council(), v.Genesis().Stewards
+	same := func(c proof.Council) bool {
+		return len(c) == len(serving) && !slices.ContainsFunc(c, func(s proof.Steward) bool { return serving.Seat(s.ID) < 0 })
+	}
+	for _, change := range v.Successions() {
+		if same(before) && !same(change.Stewards) {
+			return true
+		}
+		before = change.Stewards
+	}
+	return false
 }
 
 // noteCommits returns the highest block that the reports show to be decided, and raises e.shown to it.
