@@ -378,25 +378,3 @@ func TestAFolderThatIsAddedDuringAPutIsNotReplaced(t *testing.T) {
 		t.Errorf("the block has replaced the folder, and the put gives %v", err)
 	}
 }
-
-func TestAPutToAnUnusedNameYieldsOnlyToAFolder(t *testing.T) {
-	for rival, want := range map[string]error{"folder": ErrWouldReplace, "block": nil, "unfinished write": nil} {
-		a, m := newArchive()
-		_, _, err := a.PutBlockWith(t.Context(), "tree", func(o client.PutOptions) (*client.Block, error) {
-			switch {
-			case len(m.revisions["tree"]) > 0:
-			case rival == "folder":
-				add(t, a, treeOf(t, "page"), "tree")
-			case rival == "block":
-				_, err := m.Put(t.Context(), "tree", []byte("another"), client.PutOptions{})
-				check(t, err)
-			case o.IfAbsent:
-				return nil, client.ErrRefused
-			}
-			return m.Put(t.Context(), "tree", []byte("a block"), o)
-		})
-		if newest := m.revisions["tree"][0].Data; !errors.Is(err, want) || (string(newest) == "a block") != (want == nil) {
-			t.Errorf("after a rival %s the put gives %v, and the name holds %.10q", rival, err, newest)
-		}
-	}
-}

@@ -18,49 +18,17 @@ type Predecessor struct {
 	Revision proof.Revision // zero if not even that is known
 	IsFolder bool
 	Unknown  error // why it could not be found out, if that is so
-
-	gap bool // lost terms may have held a newer revision; only CheckNoFolder sets it
 }
 
 // PutBlock runs write, which saves one revision under name, unless the name holds a folder: that is [ErrWouldReplace].
-// It returns what the write has replaced. To heed a folder that is added meanwhile, write needs a condition, or use [Archive.PutBlockWith].
+// It returns what the write has replaced.
 func (a *Archive) PutBlock(ctx context.Context, name string, write func() (*client.Block, error)) (*client.Block, Predecessor, error) {
-	return a.putBlock(ctx, name, func(Predecessor) (*client.Block, error) { return write() })
-}
-
-// PutBlockWith is PutBlock for a write that has no condition of its own, and takes that of [Archive.WriteOver].
-func (a *Archive) PutBlockWith(ctx context.Context, name string, write func(client.PutOptions) (*client.Block, error)) (*client.Block, Predecessor, error) {
-	return a.putBlock(ctx, name, func(old Predecessor) (*client.Block, error) { return a.WriteOver(ctx, name, old, write) })
-}
-
-// WriteOver saves a block under a name in which [Archive.CheckNoFolder] has found old.
-//
-// An Add may take an unused name at any moment, so that is written on condition that it is still unused. If that writes nothing,
-// the name is read again, and then written plainly: the rival was a block, or an unfinished write holds up every condition.
-func (a *Archive) WriteOver(ctx context.Context, name string, old Predecessor, write func(client.PutOptions) (*client.Block, error)) (*client.Block, error) {
-	if !old.Revision.IsZero() || old.gap { // a condition would clash with what the gap hides, if that returned
-		return write(client.PutOptions{})
-	}
-	saved, err := write(client.PutOptions{IfAbsent: true})
-	if err == nil {
-		return saved, nil
-	}
-	final := []error{client.ErrUnknown, client.ErrBadInput, client.ErrStewards, client.ErrCohort, wire.ErrBusy}
-	if ctx.Err() != nil && !errors.Is(err, client.ErrConflict) || slices.ContainsFunc(final, func(cause error) bool { return errors.Is(err, cause) }) {
-		return nil, err
-	} else if _, _, err := a.CheckNoFolder(ctx, name); err != nil {
-		return nil, err
-	}
-	return write(client.PutOptions{})
-}
-
-func (a *Archive) putBlock(ctx context.Context, name string, write func(Predecessor) (*client.Block, error)) (*client.Block, Predecessor, error) {
 	old, sure, err := a.CheckNoFolder(ctx, name)
 	if err != nil {
 		return nil, old, err
 	}
-	saved, err := write(old)
-	if old.gap = false; err == nil && !sure {
+	saved, err := write()
+	if err == nil && !sure {
 		old = a.newestOf(ctx, name, earlierThan(saved))
 	}
 	return saved, old, err
@@ -100,7 +68,6 @@ func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecess
 	case doubt != nil && !errors.Is(doubt, errListGap): // where every cohort has a gap, plain writes must still be saved
 		return old, false, errKindUnknown(name, doubt)
 	}
-	old.gap = gap
 	return old, errors.Is(err, client.ErrAbsent) || err == nil && confirmed(seen), nil
 }
 

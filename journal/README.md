@@ -59,7 +59,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
-- [archive-310](bugs/archive-310.md): `put` can still replace a folder in a gap, or one that `add --replace` saves just then
+- [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
 - [writes-804](bugs/writes-804.md): A write that had its votes before a `revoke` can be saved after it

@@ -15,7 +15,7 @@ The last gave a warning, afterwards. The older revision was still there, but rea
 | the same, and write the folder back | 0 | Readers see the block meanwhile, and a crash leaves it. |
 | members refuse a block over a folder | 0 | They would have to know the archive's format. |
 | read, then write on a condition | 2 or 3 | Racing `put`s would fail, and so would all during a gap. |
-| **read, then write** | 1 | A folder that is added between the two is replaced, so an unused name [gets the condition](bugs/archive-310.md) too. |
+| **read, then write** | 1 | A folder that is added between the two is replaced. |
 
 The command and the gateway pay that. `Client.Put` knows nothing of folders, and is as it was.
 At first a small block took a second read, for its bytes. Now the read asks for them with the proof if the block could be a manifest, and the gateway makes it while a large body arrives.

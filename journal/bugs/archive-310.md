@@ -1,24 +1,24 @@
-# archive-310: `put` can still replace a folder in a gap, or one that `add --replace` saves just then
+# archive-310: `put` can replace a folder that is added just then, or of which gaps hide every trace
 
 Status: open.
 
 **Found by.** It was admitted when the check was built. Listed as `K5`.
 
-**How it showed.** A folder that was added between a `put`'s look at the name and its write was replaced without `--replace`, and so it was by the gateway's `PUT`. So is a folder if gaps hide both it and its entry in the list, unless the list's gap is open and the home has seen that entry. Once both gaps are written off, an empty tree or a lone file can cover it too. That breaks P43. The folder stays as an older revision.
+**How it showed.** A folder that is added between a `put`'s look at the name and its write is replaced without `--replace`, and so it is by the gateway's `PUT`. So is a folder if gaps hide both it and its entry in the list, unless the list's gap is open and the home has seen that entry. Once both gaps are written off, an empty tree or a lone file can cover it too. That breaks P43. The folder stays as an older revision.
 
-**Cause.** The write had no condition. Where gaps hide both, nothing tells the name from a new one.
+**Cause.** The write has no condition. Where gaps hide both, nothing tells the name from a new one.
 
-**Fix.** In part. An unused name is written on condition that it is still unused. If that writes nothing, the name is read again, and written plainly unless it is a folder, since a plain write is the way out of [writes-5](writes-5.md) and [writes-464](writes-464.md). On seven peers over loopback:
+**Fix.** One was built in `b430efc0`, and taken out. It wrote an unused name on condition that it was still unused. If that wrote nothing, it read the name again, and wrote plainly unless that was a folder. On seven peers over loopback, a racing `put` and `add` then both succeeded in 0 of 100 tries, where they had in 13. But an independent test found three regressions, none of which needs a folder:
 
-| condition | a racing `put` and `add` both succeed | unknown outcomes, 3 `put`s racing for a new name | 8 racing |
-|---|---|---|---|
-| none | 13 of 100 | 0 of 150 | 0 of 400 |
-| **on an unused name** | 0 of 100 | 8 of 150 | 3 of 400 |
-| on every name | 0 of 100 | 4 of 150 | 45 of 400 |
+- A conditional write first finishes a pending one. So a `put` after an unfinished one saved the abandoned bytes, spent the quota on them, and exited with 2 for lack of room. A plain `put` is meant to be the way out of [writes-5](writes-5.md) and [writes-464](writes-464.md).
+- In the same way, the owner's `put` published a revoked key's write that had reached three members of seven. If that was a folder, it became the newest revision and the `put` was refused. If it had reached two, the `put` took 4 to 5 s, and a gateway with `--timeout 3s` gave 503.
+- Of 3 to 16 `PUT`s that raced for a new name, 12% to 29% got 504, where none had. Of three racing `put` commands, 7 of 381 exited with 6.
 
-The last was taken out. It would burden every write to a busy block, and only `add --replace` can make a folder of a block. So that race is left, and so is one with the plain write after a refused condition. `Archive.PutBlock` in Go cannot pass a condition, and `PutBlockWith` does.
-In a gap there is no condition either, since it would clash with whatever returned. To refuse where gaps hide both would stop the plain writes that P32 promises, and the adding again of P38.
+A condition on every name was tried too, and left 45 of 400 outcomes unknown among eight racing `put`s. A cure needs a condition that supersedes a pending write and bids again when it is overtaken, as a plain write does.
+To refuse where gaps hide both would stop the plain writes that P32 promises, and the adding again of P38.
 
-**Cost.** A `put` to an unused name takes a round trip more, and a large one two. Racing ones can end with exit code 6, as above. `--replace` and `?replace` avoid both.
+**Cost.** None.
 
-**Test.** `TestAPutToAnUnusedNameYieldsOnlyToAFolder` in `archive`. `TestAFolderThatIsAddedDuringAPutIsNotReplaced` shows a write without a condition, and is expected to fail.
+**Test.** `TestAFolderThatIsAddedDuringAPutIsNotReplaced` in `archive`.
+
+**Meanwhile.** Give `--if-absent` or `--if-revision` where a name may be used for both.

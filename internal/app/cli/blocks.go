@@ -83,7 +83,16 @@ func (cmd *putCommand) Run(g *globals) error {
 	}
 	ctx := interruptible()
 	return g.connect(func(c *client.Client) error {
-		b, old, err := cmd.save(ctx, g, c, data)
+		a := archive.New(c, g.timeout())
+		put := a.PutBlock
+		if cmd.Replace || cmd.IfAbsent {
+			put = a.Replace
+		}
+		b, old, err := put(ctx, cmd.Name, func() (*client.Block, error) {
+			ctx, cancel := g.bound(ctx)
+			defer cancel()
+			return c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
+		})
 		if err != nil {
 			return adviseReplace(err)
 		}
@@ -97,25 +106,6 @@ func (cmd *putCommand) Run(g *globals) error {
 		}
 		return g.print(resultOf(b), "saved revision %v (%v)", b.Revision, size(b.Size))
 	})
-}
-
-func (cmd *putCommand) save(ctx context.Context, g *globals, c *client.Client, data []byte) (*client.Block, archive.Predecessor, error) {
-	write := func(o client.PutOptions) (*client.Block, error) {
-		ctx, cancel := g.bound(ctx)
-		defer cancel()
-		return c.Put(ctx, cmd.Name, data, o)
-	}
-	asAsked := func() (*client.Block, error) {
-		return write(client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
-	}
-	a := archive.New(c, g.timeout())
-	switch {
-	case cmd.Replace || cmd.IfAbsent:
-		return a.Replace(ctx, cmd.Name, asAsked)
-	case !cmd.IfRevision.IsZero():
-		return a.PutBlock(ctx, cmd.Name, asAsked)
-	}
-	return a.PutBlockWith(ctx, cmd.Name, write)
 }
 
 type getCommand struct {

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
@@ -100,8 +99,7 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		return err
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Time{}) // or it would cancel a write that is under way
-	old, err := noFolder()
-	if err != nil {
+	if err := noFolder(); err != nil {
 		return err
 	}
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
@@ -110,12 +108,7 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		if r.Method == http.MethodDelete {
 			return c.Delete(ctx, name, o)
 		}
-		put := func(o client.PutOptions) (*client.Block, error) { return c.Put(ctx, name, data, o) }
-		if o.IfAbsent || !o.IfRevision.IsZero() || r.URL.Query().Has("replace") {
-			return put(o)
-		}
-		b, err := archive.New(c, g.Timeout).WriteOver(ctx, name, old, put)
-		return b, adviseReplace(err)
+		return c.Put(ctx, name, data, o)
 	})
 	if err != nil {
 		return err
@@ -144,33 +137,28 @@ const (
 )
 
 // lookForFolder begins to find out whether a write would hide a folder, and returns a function that waits for the answer.
-func (g *gateway) lookForFolder(r *http.Request, c *client.Client, name string) (wait func() (archive.Predecessor, error)) {
+func (g *gateway) lookForFolder(r *http.Request, c *client.Client, name string) (wait func() error) {
 	if r.Method != http.MethodPut || r.URL.Query().Has("replace") || r.Header.Get("If-None-Match") == "*" {
-		return func() (archive.Predecessor, error) { return archive.Predecessor{}, nil }
+		return func() error { return nil }
 	}
-	ctx, began := r.Context(), time.Now()
-	look := func() (archive.Predecessor, error) {
-		old, _, err := archive.New(c, g.Timeout).CheckNoFolder(ctx, name)
-		return old, adviseReplace(err)
+	ctx, began, answer := r.Context(), time.Now(), make(chan error, 1)
+	look := func() error {
+		_, _, err := archive.New(c, g.Timeout).CheckNoFolder(ctx, name)
+		if errors.Is(err, archive.ErrWouldReplace) {
+			return fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
+		}
+		return err
 	}
 	if r.ContentLength <= promptBodyBytes || r.ContentLength > proof.MaxBlockBytes || r.Header.Get("Content-Range") != "" {
 		return look // there is nothing to overlap with, or the body may be refused
 	}
-	early := sync.OnceValues(look)
-	go early()
-	return func() (archive.Predecessor, error) {
+	go func() { answer <- look() }()
+	return func() error {
 		if time.Since(began) > staleLook {
 			return look()
 		}
-		return early()
+		return <-answer
 	}
-}
-
-func adviseReplace(err error) error {
-	if errors.Is(err, archive.ErrWouldReplace) {
-		return fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
-	}
-	return err
 }
 
 func (g *gateway) hasToken(r *http.Request) bool {
