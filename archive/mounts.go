@@ -5,14 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -30,14 +29,7 @@ func mountNames(m *Manifest) (names []string) {
 }
 
 // isMountPoint is replaced by tests.
-var isMountPoint = func(dir string) bool {
-	own, err := os.Lstat(dir)
-	if err != nil || !own.IsDir() {
-		return false
-	}
-	above, err := os.Stat(dir + "/..")
-	return err == nil && own.Sys().(*syscall.Stat_t).Dev != above.Sys().(*syscall.Stat_t).Dev || isMountRoot(dir)
-}
+var isMountPoint = mounts.IsPoint
 
 // onDisk returns where a stored path is, in a tree that is no lone file.
 func (t *diskTree) onDisk(at string) string { return filepath.Join(t.root.Name(), at) }

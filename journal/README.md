@@ -106,6 +106,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 ### No bug
 
 - [archive-137](bugs/archive-137.md): `move` cannot read a network of `753a175`
+- [reads-823](bugs/reads-823.md): A plain `get` can exit with 9 during a change of council or an orderly restart
 - [reads-2](bugs/reads-2.md): `move --proofs` was suspected of not syncing what it writes
 
 ### Fixed
@@ -272,6 +273,8 @@ These were fixed after `df229703`:
 - [outside-622](bugs/outside-622.md): `up` did not resume if a steward's successor lost its folder too
 - [stewards-720](bugs/stewards-720.md): `findings` missed a second history until an intact steward restarted
 - [outside-721](bugs/outside-721.md): After a rollback, `up` took a replaced steward whose port had moved for lost
+- [stewards-821](bugs/stewards-821.md): Stewards whose disk had been unmounted said that they had no ledger
+- [outside-822](bugs/outside-822.md): `up` did not resume if a steward had lost only its key
 - [stewards-722](bugs/stewards-722.md): Restored stewards forgot a cancellation or a carried motion, though the peers were running
 - [stewards-840](bugs/stewards-840.md): A steward that only lagged reported two histories
 - [stewards-841](bugs/stewards-841.md): A cancellation hurried a pending raise of the level
@@ -284,6 +287,7 @@ These were fixed after `df229703`:
 - [outside-605](bugs/outside-605.md): A copy of `up`'s folder started beside an older or suspended original
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another
 - [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
+- [store-820](bugs/store-820.md): A disk that was mounted again cost its store the id, and a new store began in the bare mount point
 - [store-781](bugs/store-781.md): A peer reported a pruned revision as lost though its cohort knew of the prune
 - [verdict-782](bugs/verdict-782.md): `where` missed a holder that had been back for under a minute
 - [verdict-783](bugs/verdict-783.md): `loss` and `corruption` findings stayed open after the revision was mended or pruned

@@ -104,7 +104,11 @@ func (n *endorser) record(number proof.Term, seat int, sig proof.Signature) {
 	}
 	delete(n.pending, number)
 	n.done[number] = e
-	n.complain(n.file.append(&e))
+	if n.file.isInPlace() {
+		n.complain(n.file.append(&e))
+	} else {
+		n.complain(n.file.replace(n.done))
+	}
 	n.signed.raise()
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -23,8 +24,9 @@ const epochHeaderBytes = 6 // length and checksum
 // they are needed again. Appends are not synced: an epoch lost in a power cut is
 // a recent one, which the serving stewards sign again.
 type epochFile struct {
-	path string
-	file *os.File
+	path  string
+	disks mounts.Points // on the way to path
+	file  *os.File
 }
 
 // openEpochFile returns the epochs up to the first damage, and drops the rest.
@@ -47,7 +49,7 @@ func openEpochFile(path string, log *slog.Logger) (*epochFile, map[proof.Term]pr
 	if len(b) > 0 {
 		log.Warn("dropping the damaged end of a file; the other stewards will supply its signatures", "file", path, "bytes", len(b))
 	}
-	f := &epochFile{path: path}
+	f := &epochFile{path: path, disks: mounts.Of(path)}
 	return f, epochs, f.replace(epochs)
 }
 
@@ -76,8 +78,17 @@ func (f *epochFile) append(e *proof.SignedEpoch) error {
 	return err
 }
 
+// isInPlace reports whether the open file is still the one at its path, which it may not be once its disk has been mounted again.
+func (f *epochFile) isInPlace() bool {
+	info, err := f.file.Stat()
+	return errors.Is(err, fs.ErrClosed) || err == nil && isAt(info, f.path) // a steward that has stopped must not write it anew
+}
+
 // replace durably makes the file hold just the given epochs.
 func (f *epochFile) replace(epochs map[proof.Term]proof.SignedEpoch) error {
+	if err := f.disks.Check(); err != nil {
+		return err
+	}
 	b := epochFormat.Header()
 	for _, e := range epochs {
 		b = appendEpoch(b, &e)

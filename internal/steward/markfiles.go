@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/internal/protocol/stewardship"
 )
 
@@ -15,7 +16,8 @@ import (
 // The version of the first stands for both. It is not safe for concurrent use.
 type markFiles struct {
 	dir      string
-	log      *os.File // nil unless it ends in a whole record
+	disks    mounts.Points // on the way to dir
+	log      *os.File      // nil unless it ends in a whole record
 	logBytes int64
 	logFile  fs.FileInfo
 	allFile  fs.FileInfo
@@ -83,6 +85,9 @@ func (f *markFiles) append(record []byte) error {
 // rewrite saves all the marks, and then empties the log. After a crash between the two, the
 // old log takes back only marks that it lacked, and no lease has been granted on those.
 func (f *markFiles) rewrite(all []byte) (err error) {
+	if err := f.disks.Check(); err != nil {
+		return err
+	}
 	if err := durable.WriteFile(marksPath(f.dir), all, 0o600); err != nil {
 		return err
 	}

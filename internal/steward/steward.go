@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/base/release"
 	"lanternpost.org/lanternpost/internal/flow"
@@ -191,7 +192,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		bridgers:    flow.NewRateLimit(timing.Stamp.Std()/2, 4),
 		markListers: flow.NewRateLimit(timing.Heartbeat.Std()/16, 256), // a burst is enough for all the pages twice
 		epochLog:    epochlog.Dir(filepath.Join(c.Dir, "annals")),
-		markKeeping: markKeeping{files: markFiles{dir: c.Dir}, wake: make(chan struct{}, 1)},
+		markKeeping: markKeeping{files: markFiles{dir: c.Dir, disks: mounts.Of(c.Dir)}, wake: make(chan struct{}, 1)},
 		seated:      make(chan seating, 64),
 	}
 	s.successions = home.OpenSuccessions(c.Dir, s.verifier)

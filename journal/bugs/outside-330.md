@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Stewards that start together wait for all the others, and `up` never gave them `--without`.
 
-**Fix.** `up` names each steward whose folder is empty or has another key, and gives the others `--without` for it. They still wait for one whose folder is only damaged, until that is mended or removed.
+**Fix.** `up` names each steward whose folder is empty or has another key, and gives the others `--without` for it. [outside-822](outside-822.md) does the same for one that has lost only its key.
 
 **Cost.** Whatever only the lost folder had of the ledger is given up.
 

@@ -2,6 +2,7 @@ package localnet
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -39,14 +40,14 @@ func (n *Network) findLostStewards() {
 	}
 }
 
-// key returns the key in the node's folder, or zero if that has been emptied. It reports false of a folder that is merely damaged, and may yet be mended.
+// key returns the key in the node's folder, or zero if that is missing or damaged. It reports false if the folder cannot be read.
 func (node *Node) key() (_ proof.Key, known bool) {
 	if home.IsNew(node.Dir) {
 		return proof.Key{}, true
 	}
 	secret, err := home.Identity(node.Dir)
 	if err != nil {
-		return proof.Key{}, false
+		return proof.Key{}, errors.Is(err, home.ErrDamaged)
 	}
 	return secret.Key(), true
 }

@@ -82,3 +82,17 @@ func loseSuccessor(t *testing.T, n *Network, successor proof.Key) {
 		t.Errorf("the others would go on without %+v, and not without the successor", lost)
 	}
 }
+
+func TestAStewardThatHasLostOnlyItsKeyIsMissed(t *testing.T) {
+	for how, lose := range map[string]func(string) error{"deleted": os.Remove, "empty": func(path string) error { return os.Truncate(path, 0) }} {
+		n := open(t, t.TempDir())
+		n.Close()
+		steward := n.All(Steward)[0]
+		if err := errors.Join(os.MkdirAll(steward.Dir+"/consensus/data", 0o700), lose(home.IdentityPath(steward.Dir))); err != nil {
+			t.Fatal(err)
+		}
+		if lost := open(t, n.Dir).LostStewards; len(lost) != 1 || lost[0].ID != steward.ID {
+			t.Errorf("the key is %s, and the others would go on without %+v", how, lost)
+		}
+	}
+}

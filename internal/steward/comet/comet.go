@@ -18,6 +18,7 @@
 package comet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
 
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/protocol/council"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -111,6 +113,7 @@ type Config struct {
 type Engine struct {
 	Config
 	machine     Machine
+	disks       mounts.Points // on the way to Dir
 	checkpoints checkpoints
 	outbox      outbox
 	clock       runningClock
@@ -146,7 +149,7 @@ type Engine struct {
 // New returns an engine, which does nothing until it is run.
 func New(c Config, m Machine) *Engine {
 	e := &Engine{
-		Config: c, machine: m, checkpoints: checkpointsIn(c.Dir),
+		Config: c, machine: m, disks: mounts.Of(c.Dir), checkpoints: checkpointsIn(c.Dir),
 		outbox:  outbox{wake: make(chan struct{}, 1), turns: make(map[proof.Key]int64)},
 		nodeIDs: recent.New[proof.Key, p2p.ID](4 * proof.MaxSigners),
 	}
@@ -172,7 +175,7 @@ var (
 // otherParent is how CometBFT halts when a quorum has decided a block that does not follow this steward's last.
 const otherParent = "wrong Block.Header.LastBlockID"
 
-// Run takes part in consensus until ctx is done or the disk fails. While that is only full, or takes no writes, it waits.
+// Run takes part in consensus until ctx is done or the disk fails. While that is only full or unmounted, or takes no writes, it waits.
 func (e *Engine) Run(ctx context.Context) error {
 	var warned time.Time
 	// Each remedy is tried once at a height. If it does not help, an operator is needed.
@@ -181,6 +184,12 @@ func (e *Engine) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
+		case errors.Is(err, mounts.ErrUnmounted) || e.disks.Check() != nil:
+			e.noteHalt()
+			e.standing.wait(wire.WaitForRoom, nil)
+			e.Log.Error("this steward takes no part until its disk is back", "dir", e.Dir, "err", cmp.Or(e.disks.Check(), err))
+			for sleep(ctx, roomPause) && e.disks.Check() != nil {
+			}
 		case DiskFull(err): // which says nothing about the data
 			e.noteHalt()
 			e.standing.wait(wire.WaitForRoom, nil)
@@ -189,7 +198,7 @@ func (e *Engine) Run(ctx context.Context) error {
 			e.noteHalt()
 			e.standing.wait(wire.WaitForRoom, nil)
 			e.Log.Error("the disk takes no writes; this steward takes no part until it does", "dir", e.Dir, "err", err)
-			for sleep(ctx, roomPause) && tryRoom(e.Dir) != nil {
+			for sleep(ctx, roomPause) && e.disks.Check() == nil && tryRoom(e.Dir) != nil {
 			}
 		case errors.Is(err, errHalted) && strings.Contains(err.Error(), otherParent):
 			e.noteHalt()
@@ -229,9 +238,18 @@ func (e *Engine) Run(ctx context.Context) error {
 	}
 }
 
-func (e *Engine) runOnce(parent context.Context) error {
+func (e *Engine) runOnce(parent context.Context) (err error) {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
+	if err := e.disks.Check(); err != nil {
+		return err
+	}
+	go e.watchDisks(ctx, fail)
+	defer func() {
+		if cause := context.Cause(ctx); errors.Is(cause, mounts.ErrUnmounted) {
+			err = cause // and not what a step made of being cut short
+		}
+	}()
 
 	app := &application{Engine: e}
 	d, err := app.open(fail)

@@ -143,6 +143,15 @@ func (e *Engine) mayBeWhole(ctx context.Context, err error) bool {
 	return holders <= e.Verifier.Council().Faults()
 }
 
+// watchDisks ends a run whose disk is unmounted. Its open files may still work, but its paths lead elsewhere.
+func (e *Engine) watchDisks(ctx context.Context, fail func(error)) {
+	for sleep(ctx, roomPause) {
+		if err := e.disks.Check(); err != nil {
+			fail(err)
+		}
+	}
+}
+
 // DiskFull reports whether err comes of a full disk. CometBFT passes most errors on as text.
 func DiskFull(err error) bool {
 	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))

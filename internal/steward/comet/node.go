@@ -47,7 +47,7 @@ type running struct {
 // The node calls fail if consensus halts later.
 func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail func(error)) (_ *running, err error) {
 	defer blameDisk(&err)
-	settings, signer := e.settings(), &signer{FilePV: d.signer, engine: e}
+	settings, signer := e.settings(), &signer{FilePV: d.signer, engine: e, fail: d.fail}
 	var n *node.Node
 	log := logger{e.Log, fail, func() { e.screenProposal(signer.rounds) }, func() {
 		e.setPatience(settings.Consensus, e.mayHear(n, signer.rounds.Validators.GetProposer()))

@@ -27,6 +27,7 @@ import (
 type signer struct {
 	*privval.FilePV
 	engine *Engine
+	fail   func(error)      // ends the run
 	rounds *consensus.State // read without its lock, which CometBFT holds whenever it has something signed
 	mu     sync.Mutex       // for the record of the last signature
 }
@@ -43,7 +44,11 @@ func (s *signer) refusal() error {
 	case s.engine.foundShort.Load():
 		return errShort
 	}
-	return nil
+	err := s.engine.disks.Check()
+	if err != nil {
+		s.fail(err) // the record of the signature would be hidden when the disk returns
+	}
+	return err
 }
 
 func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) error {

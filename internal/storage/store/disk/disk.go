@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/internal/storage/store/index"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 )
@@ -38,7 +39,8 @@ var ErrLocked = errors.New("in use; is another peer running on this folder?")
 type Folder struct {
 	dir      string
 	lock     io.Closer
-	readOnly bool // the file system was so when the folder was mounted
+	readOnly bool          // the file system was so when the folder was mounted
+	disks    mounts.Points // on the way to the folder
 
 	descriptors descriptors
 }
@@ -49,8 +51,13 @@ func New(dir string) *Folder { return &Folder{dir: dir} }
 func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
 
 // Mount creates the folder if need be, and locks it until Close. It refuses that of a later release, and changes nothing in it.
+// It also refuses while a disk that the folder was on is unmounted, since that disk's return would hide whatever had been written.
 func (f *Folder) Mount() error {
-	if err := errors.Join(f.Close(), os.MkdirAll(f.dir, 0o700)); err != nil {
+	if err := errors.Join(f.Close(), f.disks.Check()); err != nil {
+		return err
+	}
+	f.disks = mounts.Of(f.dir)
+	if err := os.MkdirAll(f.dir, 0o700); err != nil {
 		return err
 	}
 	if err := f.refuseNewer(); err != nil {

@@ -27,6 +27,9 @@ func (f *Folder) Spare() int64 {
 
 // SetSpare holds at least so many bytes and some files, or gives all up if that is zero.
 func (f *Folder) SetSpare(bytes int64) error {
+	if err := f.disks.Check(); err != nil {
+		return err
+	}
 	dir := f.path(spareName)
 	if bytes == 0 {
 		return os.RemoveAll(dir)

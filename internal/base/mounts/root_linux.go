@@ -1,4 +1,4 @@
-package archive
+package mounts
 
 import "golang.org/x/sys/unix"
 

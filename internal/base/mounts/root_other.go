@@ -1,6 +1,6 @@
 //go:build !linux
 
-package archive
+package mounts
 
 // isMountRoot is false where only its device tells a mount point.
 func isMountRoot(string) bool { return false }

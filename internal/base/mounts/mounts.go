@@ -1,0 +1,58 @@
+// Package mounts tells a disk from the bare mount point that is left when it is unmounted.
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+)
+
+// ErrUnmounted reports a disk that is not where it was.
+var ErrUnmounted = errors.New("a disk is no longer mounted")
+
+// IsPoint reports whether a disk that answers is mounted at dir.
+func IsPoint(dir string) bool {
+	own, err := os.Lstat(dir)
+	if err != nil || !own.IsDir() {
+		return false
+	}
+	above, err := os.Stat(dir + "/..")
+	return err == nil && own.Sys().(*syscall.Stat_t).Dev != above.Sys().(*syscall.Stat_t).Dev || isMountRoot(dir)
+}
+
+// Points are the mount points that a path has led through.
+type Points []string
+
+// Of returns those of a path, which need not exist yet. They include those of any links on the way.
+func Of(path string) (points Points) {
+	path, _ = filepath.Abs(path) // without a working folder, nothing can be opened there either
+	for _, step := range lineage(path) {
+		target, _ := filepath.EvalSymlinks(step) // empty if it does not exist
+		for _, dir := range lineage(target) {
+			if !slices.Contains(points, dir) && IsPoint(dir) {
+				points = append(points, dir)
+			}
+		}
+	}
+	return points
+}
+
+// lineage returns an absolute path and the folders above it, but for the root.
+func lineage(path string) (dirs []string) {
+	for ; len(path) > 1; path = filepath.Dir(path) {
+		dirs = append(dirs, path)
+	}
+	return dirs
+}
+
+// Check returns ErrUnmounted unless each still has a disk. That may be another disk, so the caller must judge what is on it.
+// The error names no path, since a peer may pass it on to a stranger.
+func (points Points) Check() error {
+	if slices.ContainsFunc(points, func(dir string) bool { return !IsPoint(dir) }) {
+		return fmt.Errorf("%w; mount it again, or restart to go on without it", ErrUnmounted)
+	}
+	return nil
+}
