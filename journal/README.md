@@ -94,6 +94,8 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [archive-600](bugs/archive-600.md): `wget -c` joins two versions of a file behind a caching proxy
 - [archive-601](bugs/archive-601.md): With `--reject`, `wget` skips files of a broken listing behind a caching proxy
 - [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
+- [stewards-844](bugs/stewards-844.md): If two stewards of four lose their logs in mid-block while the other two have different locks, the ledger stops
+- [stewards-561](bugs/stewards-561.md): A lying steward can put more than one ration in a file of each other steward's log
 - [outside-724](bugs/outside-724.md): `up` does not resume if a replaced steward is lost just after `df229703` has moved its port
 - [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
 - [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
@@ -279,7 +281,7 @@ These were fixed after `df229703`:
 - [stewards-840](bugs/stewards-840.md): A steward that only lagged reported two histories
 - [stewards-841](bugs/stewards-841.md): A cancellation hurried a pending raise of the level
 - [stewards-842](bugs/stewards-842.md): The advice on `--without` did not say that writes can stay stopped
-- [stewards-561](bugs/stewards-561.md): A lying steward can keep three seconds of its line on each other steward's disk
+- [stewards-843](bugs/stewards-843.md): A peer confirmed a lodged epoch before it had saved it
 - [stewards-660](bugs/stewards-660.md): Stewards that remember votes which nobody holds any more stop the ledger
 - [reads-623](bugs/reads-623.md): An early backup of a home could not read its collection while the stewards were down
 - [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory

@@ -87,6 +87,7 @@ type Peer struct {
 	hot        *hot.Node
 	known      atomic.Pointer[map[proof.Key]bool]
 	metrics    *metrics
+	witnessing sync.Mutex // held while witness and councils are saved
 	witness    *home.Witness
 	councils   *home.Successions
 	line       lineMeter
@@ -179,7 +180,7 @@ func (p *Peer) assemble(invitation *record.Token) {
 		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: p.capacity, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
-		AsStranger: p.asStranger, SaveFindings: p.findings.Sync, Release: release.Name(), MarkLost: p.markLost,
+		AsStranger: p.asStranger, SaveFindings: p.findings.Sync, SaveEpochs: p.saveWitness, Release: release.Name(), MarkLost: p.markLost,
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
 			return routefile.Save(home.DirectoryPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
 		},

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"errors"
+
 	"lanternpost.org/lanternpost/internal/wire/findings"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -13,18 +15,22 @@ func (p *Peer) Genesis() *proof.Genesis {
 	return &g
 }
 
-// keepWitness saves the successions and epochs that this peer shows the stewards, and reports any two of one number.
 func (p *Peer) keepWitness() {
-	if err := p.councils.Save(); err != nil {
-		p.config.Log.Debug("the change of council is not saved", "err", err)
+	if err := p.saveWitness(); err != nil {
+		p.config.Log.Debug("the changes of council or the witnessed epochs are not saved", "err", err)
 	}
+}
+
+// saveWitness saves the successions and epochs that this peer shows the stewards, and reports any two of one number.
+func (p *Peer) saveWitness() error {
+	p.witnessing.Lock()
+	defer p.witnessing.Unlock()
+	councilErr := p.councils.Save()
 	changed, err := p.witness.Save()
-	if err != nil {
-		p.config.Log.Debug("the witnessed epochs are not saved", "err", err)
-	}
 	if pair := p.verifier.Equivocation(); pair != nil && changed {
 		if f := findings.TwoEpochs(pair); p.findings.Report(p.config.Now(), f) {
 			p.config.Log.Error(f.Detail)
 		}
 	}
+	return errors.Join(councilErr, err)
 }

@@ -2,11 +2,15 @@ package steward_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
+	peerd "lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -36,7 +40,7 @@ func TestAPeerGivesAwayBackupsFromBeforeAnOperatorsDecision(t *testing.T) {
 			n := newNetwork(t)
 			first, owner := n.stewards[0], proof.NewSecret()
 			n.start(n.stewards...)
-			n.runOnePeer()
+			n.runOnePeer(t.TempDir())
 			restore := n.backUpAll(n.stewards)
 			token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
 			c.cancel(n, token.Hash(n.genesis.Network))
@@ -78,7 +82,7 @@ func TestCancellationsDoNotHurryARaiseOfTheLevel(t *testing.T) {
 	n := newNetwork(t, func(g *proof.Genesis) { g.Rules = int(record.Level5) })
 	first := n.stewards[0]
 	n.start(n.stewards...)
-	n.runOnePeer()
+	n.runOnePeer(t.TempDir())
 	before := n.status(first).Epoch
 	raise := record.Motion{Action: record.RaiseLevel, Level: record.Level6, Through: before + 3}
 	for _, d := range n.stewards[:3] {
@@ -95,12 +99,37 @@ func TestCancellationsDoNotHurryARaiseOfTheLevel(t *testing.T) {
 	}
 }
 
-func (n *network) runOnePeer() {
-	n.runPeer(n.TempDir(), n.genesis)
+func TestAPeerConfirmsALodgedEpochOnlyOnceItHasSavedIt(t *testing.T) {
+	slow.Test(t)
+	n, dir := newNetwork(t), t.TempDir()
+	first, obstacle := n.stewards[0], filepath.Join(dir, "witnessed")
+	n.start(n.stewards...)
+	p := n.runOnePeer(dir)
+	n.must(os.Mkdir(obstacle, 0o700))
+	request := &wire.ShowCouncil{Witnessed: wire.Witnessed{n.stamp(n.join(first, 1)[0], first, proof.Hash{1}).Anchor.Epoch}}
+	link := rpc.NewLink(n.Context(), n.newNode(first.identity))
+	lodge := func() error {
+		_, err := rpc.Call[*wire.Done](link, p.Genesis().Seeds[0], request, patience)
+		return err
+	}
+	if lodge() == nil {
+		t.Error("the peer has confirmed an epoch that it cannot save")
+	}
+	n.must(os.Remove(obstacle))
+	n.eventually("lodge the epoch", lodge)
+	restarted := proof.NewVerifier(n.genesis, 64)
+	if _, err := home.OpenWitness(dir, restarted); err != nil || restarted.HighestEpoch() < request.Witnessed[0].Number {
+		t.Errorf("the peer has saved epoch %d, and confirmed %d: %v", restarted.HighestEpoch(), request.Witnessed[0].Number, err)
+	}
+}
+
+func (n *network) runOnePeer(dir string) *peerd.Peer {
+	p := n.runPeer(dir, n.genesis)
 	n.eventually("admit the peer", func() error {
 		if n.status(n.stewards[0]).Peers[record.Live] == 0 {
 			return errors.New("none is live")
 		}
 		return nil
 	})
+	return p
 }

@@ -8,9 +8,10 @@ Status: open.
 
 **Cause.** Since `12338606` the stewards wait for all after a cold start, because any of them may have come back from a backup, and only the absent one might know. [The entry on one history](../one-history.md) has the reasons.
 
-**Fix.** None keeps P66, as long as three stewards can decide a block by themselves. Let A, B and C start while D is silent, and take two runs that are the same up to some moment.
+**Fix.** None can go on after a power cut and also wait after a return from backups, as long as three stewards can decide a block by themselves. Let A, B and C start while D is silent, and take two runs that are the same up to some moment.
 In one, the power fails at that moment, and D never returns. In the other, A, B and C are backed up at that moment, all four decide one more block, and the power fails before any peer has heard of it. The three are restored, and D is cut off.
 The three have the same disks in both runs, and so has every peer. If they go on in the first run, they decide D's block again in the second, where nobody lies, D is no backup, and nobody gave `--without`. `TestThreeBackupsWaitForTheFourthSteward` is that run.
+P66 does not rule such a fix out in so many words, since it counts a backup that no answer contradicts as a bad steward. But that test is one of its own, and we keep the protection.
 
 | evidence that a disk is no backup | why it does not do |
 |---|---|

@@ -15,7 +15,7 @@ At the next start they have the same disks and get the same messages. P54 has th
 
 Some blocks still have no epoch, and so are forgotten though peers run: open votes, a raise of the level that waits for its epoch, any decision while it waits ([stewards-841](stewards-841.md)), and a peer's enrolment or leave that has changed no seat yet.
 
-A peer also confirms a lodged epoch up to a second before it saves it. In an independent test, all nodes were killed just after a cancellation, the stewards were restored, and the invitation admitted a collection. The peer could save the epoch before it answers `ShowCouncil`; that has not been built.
+Peers that run `df229703` or `fb212bf2` refuse the message that lodges an epoch, so a decision may have no witness among them.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ Status: open. Listed as `K8`.
 
 **Cause.** Only the stewards remember how far each store got. See [the decision](../backups.md).
 
-**Fix.** None can tell the restored store from the rest. In one run a peer is switched off at the moment of the backup, and starts later. In the other it runs on, acknowledges writes and is restored, while the members who saw that are down. Without the marks, every disk that can be reached is the same in both.
+**Fix.** While the members who saw its later writes are down, none can tell the restored store from the rest. In one run a peer is switched off at the moment of the backup, and starts later. In the other it runs on, acknowledges writes and is restored, while the members who saw that are down. Without the marks, every disk that can be reached is the same in both.
 So a rule must disown every store that starts while the stewards have no marks, or none. After a power cut that is every member of every cohort, which is then [written off](../recovery.md#stores-that-are-gone) though nothing was lost. We did not build that, since it is worse than the bug.
 Marks in the ledger would outlive the files `marks` and `marks.log`, but that needs a new level, and a backup that is newer than the last of them would still pass.
 

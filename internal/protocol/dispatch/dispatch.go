@@ -53,6 +53,7 @@ type Config struct {
 	// The rest is optional.
 	Release      string       // the name of this program's
 	SaveFindings func() error // see [repair.Config]
+	SaveEpochs   func() error // makes what Verifier has witnessed durable
 	Pacer        *flow.Pacer
 	Rand         *rand.ChaCha8       // see [repair.Config]
 	HoldVote     func(*wire.Propose) // see [cohort.Config]
@@ -175,7 +176,11 @@ func (p *Peer) Handle(from proof.Key, request wire.Message) wire.Message {
 		if !p.isSteward(from) {
 			return wire.Fail(wire.ErrForbidden)
 		}
-		return orFailure(new(wire.Done), p.config.Verifier.Witness(r.Witnessed...))
+		err := p.config.Verifier.Witness(r.Witnessed...)
+		if err == nil && p.config.SaveEpochs != nil {
+			err = p.config.SaveEpochs()
+		}
+		return orFailure(new(wire.Done), err)
 	case *wire.Nudge:
 		if p.isSteward(from) {
 			p.Agent.Nudge()

@@ -1,6 +1,8 @@
 package comet
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -51,6 +53,43 @@ func TestOnlyACouncilThatHasEndedOnThisDiskContradictsIt(t *testing.T) {
 				t.Errorf("it reports two histories: %v, and discards the commit: %v", got, shown.Commit == nil)
 			}
 		})
+	}
+}
+
+// An unreadableDB fails every read once a number of them have been made.
+type unreadableDB struct {
+	dbm.DB
+	left *int
+}
+
+func (db unreadableDB) Get(key []byte) ([]byte, error) {
+	if *db.left--; *db.left < 0 {
+		return nil, syscall.EIO
+	}
+	return db.DB.Get(key)
+}
+
+// CometBFT's store panics on an error, and neither side of a poll would recover from that.
+func TestAFailedReadDuringAPollEndsOnlyTheRun(t *testing.T) {
+	net := networkOf(4)
+	other := net.Genesis.Stewards[1].Contact
+	for side, poll := range map[string]func(*Engine){
+		"answering": func(e *Engine) { e.Handle(other.ID, new(wire.AskProgress)) },
+		"comparing": func(e *Engine) { e.screenCommits(e.disk, []report{{other, commitEvidence(net, 9, 1, 2, 3)}}) },
+	} {
+		for good, left := 0, -1; left < 0; good++ { // each read in turn is the first to fail
+			var ended error
+			d := diskOf(t, net.Genesis.Stewards)
+			d.fail, left = func(err error) { ended = err }, good
+			for name, db := range d.dbs {
+				d.dbs[name] = lenientDB{unreadableDB{db, &left}, &d.halter}
+			}
+			e := New(Config{Identity: net.Stewards[0], Verifier: net.Verifier()}, nil)
+			e.attach(d, nil)
+			if poll(e); (good == 0 || left < 0) && !errors.Is(ended, errHalted) {
+				t.Errorf("%s, after %d good reads: the run ends with %v", side, good, ended)
+			}
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -31,6 +32,11 @@ func TestCometBFTMakesNoCheckOfItsLogDuringAReplay(t *testing.T) {
 
 // The liar has ten blocks made in the second between two timed checks of the log, and uses up a ration in each.
 func TestALiarAddsOnlyOneRationToAFileOfTheLog(t *testing.T) {
+	floodLog(t, math.MaxInt64)
+}
+
+// floodLog has the liar stop at so many bytes in the first block, and send all that it may in the others.
+func floodLog(t *testing.T, firstBytes int64) {
 	const blocks, partBytes = 10, int(types.BlockPartSizeBytes)
 	d := &disk{dir: t.TempDir()}
 	d.fail = func(err error) { t.Error(err) }
@@ -49,7 +55,7 @@ func TestALiarAddsOnlyOneRationToAFileOfTheLog(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for r.take("liar", partBytes, now, func() round { return round{height: height + 1} }) {
+		for (height > 0 || size < firstBytes) && r.take("liar", partBytes, now, func() round { return round{height: height + 1} }) {
 			size += int64(partBytes)
 		}
 		if err := os.Truncate(path, size); err != nil { // only the size counts
