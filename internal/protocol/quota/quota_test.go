@@ -462,3 +462,28 @@ func TestWhatAFormerSeatLeftBehindDoesNotCountAgainstAQuota(t *testing.T) {
 		}
 	}
 }
+
+func TestACohortKeepsToItsLimitBetweenWeighings(t *testing.T) {
+	const quota, promised = 256 * mib, 2*256*mib>>6 + 64*mib
+	net, s := prooftest.New(5, 7), storetest.NewDisk(proof.StoreID{1}).Open()
+	seat := proof.NewBlockID(net.Owner.Key(), "atlas").Prefix(6)
+	cohort, data := net.Seat(seat), make([]byte, mib-store.RecordBytes)
+	var tracker Tracker
+	for stored := 0; ; stored += mib {
+		if stored == promised-mib {
+			if err := tracker.Update(s, []*wire.Route{{Charter: cohort.Charter}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		p := &cohort.Commit("atlas", uint64(stored/mib+1), data).Proposal
+		if err := tracker.Check(s, seat, &p.Bid, &p.Change, quota, false); err != nil {
+			if !errors.Is(err, wire.ErrQuota) || stored != promised {
+				t.Fatalf("%d MiB were stored where the limit is %d, and then: %v", stored/mib, promised/mib, err)
+			}
+			return
+		}
+		if err := s.AddPending(p, data); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
