@@ -21,6 +21,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"lanternpost.org/lanternpost/internal/transport/site"
+	"lanternpost.org/lanternpost/proof"
 )
 
 const (
@@ -116,9 +117,12 @@ type conn struct {
 	lookAgain atomic.Bool  // the read deadline lay ahead when it was set, and has not been extended since
 	putOff    atomic.Bool  // the time for its first request has yet to start
 	due       time.Time    // when its first request must have arrived, counted from that request's first byte
-	// These say since when it has waited for its first request, been idle, or been in one write, in Unix nanoseconds; or they are zero.
+	// These say since when it has waited for its first request, been idle, or been kept waiting over one block, in Unix nanoseconds; or they are zero.
 	newSince, idleSince, writingSince atomic.Int64
 	gathered                          atomic.Pointer[bytes.Buffer] // if set, it takes what is written
+
+	// How much of the present block of a reply has been written, and how long those writes took.
+	blockBytes, blockNanos atomic.Int64
 }
 
 type connKey struct{}
@@ -188,15 +192,22 @@ func (c *conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// Write adds up the time that a block's worth of writes takes, since long lists and TLS send a block in many.
 func (c *conn) Write(b []byte) (int, error) {
 	if buffer := c.gathered.Load(); buffer != nil {
 		return buffer.Write(b)
 	}
 	now := time.Now()
 	c.SetWriteDeadline(now.Add(stallLimit))
-	c.writingSince.Store(now.UnixNano())
-	defer c.writingSince.Store(0)
-	return c.Conn.Write(b)
+	if size := int64(len(b)); c.blockBytes.Add(size) > proof.MaxBlockBytes {
+		c.blockBytes.Store(size)
+		c.blockNanos.Store(0)
+	}
+	c.writingSince.Store(now.UnixNano() - c.blockNanos.Load())
+	n, err := c.Conn.Write(b)
+	c.writingSince.Store(0)
+	c.blockNanos.Add(int64(time.Since(now)))
+	return n, err
 }
 
 // A listener keeps one address from taking all the connections. When they are all
@@ -251,6 +262,8 @@ func (l *listener) track(served net.Conn, state http.ConnState) {
 		c.idleSince.Store(time.Now().UnixNano())
 	case http.StateActive:
 		c.idleSince.Store(0)
+		c.blockBytes.Store(0)
+		c.blockNanos.Store(0)
 		if since := c.newSince.Swap(0); since != 0 {
 			if l.crowded.Load() { // or a caller could take its time twice, over the head and over the body
 				c.due = time.Unix(0, since).Add(strangerLimit)
