@@ -17,7 +17,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | load | [at a server](load.md), [at a caller](calling-load.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md), [earlier figures](earlier-figures.md) |
 | operators | [one verdict, and true causes](verdict.md), [showing that a copy exists](holding.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
-| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [reviews](review.md), [the tests that went](gone-tests.md), [the order of CI](ci-order.md), [the work that was set aside](set-aside.md) |
+| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [unexplained leads](leads.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [reviews](review.md), [the tests that went](gone-tests.md), [the order of CI](ci-order.md), [the work that was set aside](set-aside.md) |
 
 ## Things that we built and deleted
 
@@ -89,6 +89,8 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [transport-171](bugs/transport-171.md): A reader that begins with a flood, or is very slow, can be refused for some seconds
 - [transport-181](bugs/transport-181.md): When every line is full, caches add to the load, and more large reads are refused
 - [repair-400](bugs/repair-400.md): A member on a slow line does not catch up while its cohorts are busy
+- [repair-853](bugs/repair-853.md): Newcomers that fill their seats slowly report each other for omissions
+- [archive-852](bugs/archive-852.md): Stalled downloads of the largest chunks take a gateway past its bound on memory
 - [transport-61](bugs/transport-61.md): On busy home lines, repair now and then ends after the lab's deadline
 - [faults-3](bugs/faults-3.md): Reads on real lines take longer than 200 ms at p99
 - [archive-600](bugs/archive-600.md): `wget -c` joins two versions of a file behind a caching proxy
@@ -285,6 +287,8 @@ These were fixed after `df229703`:
 - [stewards-660](bugs/stewards-660.md): Stewards that remember votes which nobody holds any more stop the ledger
 - [reads-623](bugs/reads-623.md): An early backup of a home could not read its collection while the stewards were down
 - [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory
+- [archive-851](bugs/archive-851.md): A full gateway did not shed slow readers of long lists, or any over TLS
+- [store-850](bugs/store-850.md): A collection could pass its limit in one cohort by up to 4 MiB
 - [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
 - [outside-605](bugs/outside-605.md): A copy of `up`'s folder started beside an older or suspended original
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 )
 
 func gcPercent() uint64 {
@@ -39,5 +41,16 @@ func TestALargeHeapGetsNoMoreThanUsual(t *testing.T) {
 	}
 	if got := percentFor(3*busyBytes, busyBytes/2, true); got != leastPercent {
 		t.Errorf("GOGC is %d for a heap of blocks", got)
+	}
+}
+
+// P85 allows a gateway its cache, and a chunk for each of 1,024 connections.
+func TestHeadroomKeepsAGatewayOfStalledDownloadsWithinItsBound(t *testing.T) {
+	if knownbug.Open(t, "archive-852", `the heap may grow to \d+ MiB`) {
+		return
+	}
+	const cacheMiB, liveMiB = 16, 16 + 1000
+	if goal := liveMiB * (100 + percentFor(liveMiB<<20, 0, false)) / 100; goal > cacheMiB+1024 {
+		t.Errorf("the heap may grow to %d MiB", goal)
 	}
 }

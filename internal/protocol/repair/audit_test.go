@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
@@ -470,5 +471,26 @@ func TestAnAuditorWithoutAnOpenTermDoesNotBlameAMemberThatItCannotDial(t *testin
 		if list := found(findings.Omission, peers...); (len(list) == 0) != closed || !slices.Contains(w.accused, peers[0].id) {
 			t.Errorf("the term is closed: %v; omissions %v, and %d accusations", closed, list, len(w.accused))
 		}
+	}
+}
+
+// Two newcomers are filling their seats. Neither has had the time that its cohort's bytes take at SlowestFill.
+func TestANewcomerGivesAnotherTheTimeToFillItsSeats(t *testing.T) {
+	if knownbug.Open(t, "repair-853", "a newcomer has reported the other too soon") {
+		return
+	}
+	const large = 60
+	w, peers := newWorld(t)
+	newcomers, veterans := peers[:2], peers[2:]
+	w.fill("small", 200, 100, peers...)
+	newcomers[1].hollow()
+	w.fill("large", large, proof.MaxBlockBytes, veterans...)
+	timeToFill := (w.Genesis.Timing.Handover + w.Genesis.Timing.Reconcile).Std() + large*proof.MaxBlockBytes*time.Second/SlowestFill
+	w.run(timeToFill-10*time.Second, audit)
+	if list := found(findings.Omission, veterans...); len(list) > 0 {
+		t.Fatalf("omissions from members that hold everything: %v", list)
+	}
+	if list := found(findings.Omission, newcomers...); len(list) > 0 {
+		t.Errorf("a newcomer has reported the other too soon: %v", list)
 	}
 }

@@ -1,0 +1,62 @@
+# Leads that had never been settled
+
+Independent tests and readings of the code had left suspicions that nobody had followed up, and earlier entries admit failures that were never explained. This is what became of each. "Not tried" means that the doubt stands.
+
+## From tests and readings
+
+| lead | result |
+|---|---|
+| A wrongly mended record that still decodes is applied, and might prune. | Fixed as [store-389](bugs/store-389.md) and [store-581](bugs/store-581.md). |
+| An unanchored or forked list of folders has no mark. | Fixed as [reads-360](bugs/reads-360.md) and [archive-772](bugs/archive-772.md). |
+| An unanchored order to prune gives "absent" with no mark. | Fixed as reads-360 and [reads-451](bugs/reads-451.md). |
+| Stewards that are restored from before a change of council might give stale reads, through peers that never learned of it. | Two earlier tries did not show it. Not tried again. Such stewards now stop when they hear of the change ([stewards-340](bugs/stewards-340.md)), but not before ([stewards-491](bugs/stewards-491.md), open). |
+| A vote that a change of council voids reads "carried". | Fixed as [stewards-341](bugs/stewards-341.md). |
+| Two overlapping replacements once left a steward saying that it was not in the council. | Not tried. |
+| The lab's scripted liars never falsify `Sample`, `Acks`, `Salvaged`, `Missing` or `Status`. | Still so, and not tried on real processes. The simulator's liars do falsify `Acks`. Tests of single lies have shown [repair-474](bugs/repair-474.md) and [verdict-478](bugs/verdict-478.md). |
+| Liars that stall had no `omission` finding after 150 s, twice. | Not tried. |
+| Four racing writes ended with 504 in rolling upgrades. | Not tried. Racing writes also ended with an unknown outcome in the handover below, with no upgrade. |
+| Forks, write-offs, losses and stores of over 128 segments had not been taken across an upgrade. | Not tried. |
+| Damaged stamps and certificates are never reported. | Fixed as [store-383](bugs/store-383.md). |
+| Full peers retry certificates without end. | Read, and not run. [store-390](bugs/store-390.md) ended that for revisions from before certificates. Others are still retried, with a pause that doubles up to the period of reconciling. |
+| A merge may reopen a spent quota, as a split did. | [stewards-345](bugs/stewards-345.md) covers both, and its test has a merge. On real processes a quota stayed spent through 1,083 writes, as 24 and 20 peers fell to 8. But no cohorts merged in either run. |
+| A collection can pass its limit in a cohort by 4 MiB. | Repeated in a test. Fixed as [store-850](bugs/store-850.md). Writes that are checked at the same moment, or beside a prune in another seat, were not tried. |
+| Slow readers of long lists are never shed. | Repeated in a test, and over TLS on real processes. Fixed as [archive-851](bugs/archive-851.md). |
+| 1,000 stalled downloads take more memory than P85 allows. | Repeats with the largest chunks: [archive-852](bugs/archive-852.md), open. |
+| P46a has never met a real forger that kept its voting keys. A steward's key has not been run twice on its own, nor a peer under a hard limit on memory. | Not tried. |
+| `lanternlab run storm --seed 1799482561` missed 25% of its reads on 32 idle cores, and exited with 0. `7df0df12` missed two fifths as many calls. | Not tried. The exit code is as documented, since `storm` sets no `reads_served`. The misses are unexplained. |
+| An independent record of calls left 63 promises unchecked. | Not tried. |
+
+## From earlier entries
+
+| failure | result |
+|---|---|
+| `world` reported 53, 164 and 2 saved revisions [as lost](many-reads.md). | Not tried again, and those disks are gone. In four later runs with such reports, at least four honest disks had each revision whole. |
+| Beside two liars, conditional writes took [about 50 s](outside-check.md) to return after a power cut. | Not tried. |
+| A gateway's metric [once said `ok`](outside-check.md) while its writes had been refused for 10 s. | Not tried. |
+| On slow lines one read of 400 [was refused](rare-failures.md), and `where` missed a copy. | Not tried. |
+| `TestPrefixesSplitAsPeersJoinAndMergeAsTheyLeave` [hung once](rare-failures.md). | It had not recurred in 30 runs. Not tried again. |
+| Starved networks [had not resumed their handovers](flaky-tests.md) after two minutes. | No lasting stall repeated, but repair under load was slow. See below. |
+| On crowded cores, writes failed in orderly restarts, a stop took 10.7 s, and changes of the ledger [timed out](outside-check.md) beside a lying steward. | Not tried. |
+| On real machines, 40 to 56% of writes [missed for 20 s](outside-check.md) after a partition healed. | Not tried, since it needs several machines. |
+| One repair [took 109 s](cost-of-the-fixes.md), and small writes cost 28% more processor time. | Not traced or profiled. |
+| `TestReadsAtHomeRarelyMiss` and `TestRepairLeavesTheLineFitToUse` [fail on a busy host](flaky-tests.md). | Not tried. |
+| The test of `headroom` can fail under `-count`. | Fixed as [faults-30](bugs/faults-30.md). |
+
+## Starved networks
+
+An independent test of `fb212bf2` starved, stuttered or paused whole networks for up to a minute under light load, with local and public timers. No write was lost, writes worked again within about 4 s, and no false finding was filed.
+
+We added load, and a handover or a repair. The lab ran 14 peers and four stewards on four cores of a busy machine, with 8,000 blocks of 4 KiB, 600 reads and 100 writes a second, and seed 1. The load lasted 100 s, or 70 in the last row.
+At 10 s two peers left or were killed, and two joined. From 11 or 18 s, twelve peers and all the stewards were paused for nine tenths of the time, for 45 s. Each row is one run, and the last two shared their cores with other networks.
+
+| two peers | starved | reads missed | writes missed | repair took | of that, after the load |
+|---|---|---|---|---|---|
+| leave | yes | 13% | 31% | 63 s | none |
+| are killed | yes | 0% | 14% | 105 s | 15 s |
+| are killed | yes | 20% | 33% | 117 s | 27 s |
+| are killed | no | 0.7% | 0.5% | 80 s | 20 s |
+
+The checker found no violation, every saved revision was read back, and repair ended in every run. Misses had all but ceased within 15 s of the end of the starving.
+
+**After a kill, the newcomers did not fill their seats until the load had ended,** with or without starving. The likely cause is that repair falls to a twentieth of a processor while live requests are late. We did not trace it.
+In the third run the two newcomers also filed false findings against each other, which is [repair-853](bugs/repair-853.md), open.
