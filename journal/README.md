@@ -55,6 +55,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
 - [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count
 - [stewards-701](bugs/stewards-701.md): Whoever keeps getting new identities captures a chosen cohort in the end
+- [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
 - [stewards-700](bugs/stewards-700.md): An expired invitation works again if every steward's clock is set back
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
@@ -268,7 +269,8 @@ These were fixed after `df229703`:
 - [archive-520](bugs/archive-520.md): In an outage, `put` called sound input bad
 - [handover-522](bugs/handover-522.md): A gap is written off while members that returned just in time are being merged
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
-- [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
+- [stewards-900](bugs/stewards-900.md): One clock that is left ahead has valid invitations refused
+- [stewards-901](bugs/stewards-901.md): A larger `--max-disk` does not end a full peer's wait where its invitation caps its capacity
 - [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
 - [outside-521](bugs/outside-521.md): The test of two short absences had two long ones
 - [outside-523](bugs/outside-523.md): The check from outside forbade a mark that P48 demands

@@ -75,4 +75,4 @@ Shifting the clock inside the programs alone made nodes stop answering datagrams
 - A reader whose own clock is ahead by more than a charter has left calls unstamped proofs from level 4 unanchored, and searches for a route at every call.
 - The ledger follows a long leap only if [most peers show it too](bugs/stewards-32.md). If they do, the charters issued meanwhile expire as far ahead, and a client may go by their routes for that long. It no longer lets their members [backdate a proof](bugs/stewards-21.md).
 - After a real outage of over an eighth of a charter's life, stamps are dated early by its length, for half a charter's life.
-- If [every steward](bugs/stewards-700.md) sets its clock back, or below level 6 [three of four](bugs/stewards-483.md), an invitation that has expired with uses left works again, until the ledger has forgotten it or a later one.
+- If [three stewards of four](bugs/stewards-483.md) or [all](bugs/stewards-700.md) set their clocks back, an invitation that has expired with uses left works again, until the ledger has forgotten it or a later one.

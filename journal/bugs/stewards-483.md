@@ -1,6 +1,6 @@
 # stewards-483: An expired invitation works again if three stewards of four set their clocks back
 
-Status: fixed. Listed as `K22`.
+Status: open. Listed as `K22`.
 
 **Found by.** It was admitted before, and had no test.
 
@@ -8,9 +8,14 @@ Status: fixed. Listed as `K22`.
 
 **Cause.** Invitations are judged by the stewards' clocks, so that a false step ahead spoils none for good. See [the decision](../clocks.md).
 
-**Fix.** From level 6, an invitation has also expired if the ledger's date, which never goes back, is past its expiry, and so is at least one steward's clock. No one steward can move the date. If every clock goes back, the bug remains: see [stewards-700](stewards-700.md).
+**Fix.** One was tried in `3283800a`, and taken out. An invitation had also expired if the ledger's date, which never goes back, was past its expiry, and so was at least one steward's clock. An independent test showed two faults on the real programs.
+
+- It missed an invitation that expired during a long outage, after which the date is held back. One that expired after the step admitted late, since the date then runs at half speed.
+- It broke P74: one clock that was left ahead had valid invitations refused. See [stewards-900](stewards-900.md).
+
+A narrower rule would not keep P74 either. Three right clocks that are set back give the stewards the same readings and messages as three that are put right, of four that were ahead. P72 has the invitation refused in the first case, and P74 has it admit in the second.
 To remember the invitations that were refused was not built. It would miss any that nobody had tried, and a refused transaction does not change the ledger.
 
-**Cost.** A new level, below which the bug remains. Three clocks that are set back look like three that are put right. So once the date has followed a false step ahead, invitations that expire before it are refused until the last steward's clock is right too, or that steward is replaced. The refusal names it.
+**Cost.** None.
 
 **Test.** `TestAnExpiredInvitationStaysExpiredWhenClocksAreSetBack` in `internal/protocol/ledger`.

@@ -50,18 +50,6 @@ func (s *State) wall() proof.Time { return s.calendar.wall.From(s.clock.now) }
 // Date returns the date that an epoch of the latest block would have.
 func (s *State) Date() proof.Time { return s.calendar.date.From(s.clock.now) }
 
-// passed returns the latest time that the date has reached and some steward's clock still bears out.
-// So it goes back only if every clock does, while no one steward can move it past the date.
-func (s *State) passed() proof.Time {
-	return min(s.Date(), s.calendar.shown[s.latestClock()].From(s.clock.now))
-}
-
-// latestClock returns the seat of the steward whose clock is furthest ahead.
-func (s *State) latestClock() int {
-	shown := s.calendar.shown[:len(s.Council())]
-	return slices.Index(shown, slices.Max(shown))
-}
-
 // expiry returns when a charter issued now expires, whichever of the two is right.
 func (s *State) expiry() proof.Time { return max(s.Date(), s.wall()).Add(s.timing.Charter) }
 

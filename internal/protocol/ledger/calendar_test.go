@@ -107,3 +107,16 @@ func TestWrongClocksJudgeNoInvitationForGood(t *testing.T) {
 	want("a spent invitation that was forgotten", register(spent), record.ErrInvitation)
 	want("a new one", register(invite(0)), nil)
 }
+
+// Some clocks are ahead, the date follows them, and all but one are put right.
+func TestOneClockThatIsLeftAheadSpoilsNoInvitation(t *testing.T) {
+	for ahead := 2; ahead <= 4; ahead++ {
+		n, owner := newNetwork(t, 7), prooftest.Secret("late owner")
+		n.setClocks(n.stewards[:ahead], 400*time.Second)
+		n.setClocks(n.stewards[1:ahead], 0)
+		token := n.invite(record.Offer{For: record.ForCollections, Uses: 1, Expires: n.now.Add(proof.Duration(200 * time.Second))})
+		if err := n.try(n.sign(owner, &record.Register{Admission: token.Admit(owner.Key())})); err != nil {
+			t.Errorf("after %d clocks were ahead: %v", ahead, err)
+		}
+	}
+}

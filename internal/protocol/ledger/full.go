@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -66,7 +67,7 @@ const backoffFactor = 4
 func (s *State) cramped(p *peer) bool { return p.Full || s.clock.now < p.backoff.until }
 
 // backOff notes that p has lost a seat, if it is full. The first wait is short, since another program may have filled
-// the disk. The second outlasts the Release for which it keeps the bytes.
+// the disk. A peer that claims under one unit skips that: its weight is rounded up, so the seats are the likely cause.
 // The longest is a Tenure, in which every seat moves anyway, and a Tenure without such a loss clears the record.
 func (s *State) backOff(p *peer) {
 	if s.Level() < record.Level6 || !p.Full || !p.seatable() {
@@ -76,10 +77,21 @@ func (s *State) backOff(p *peer) {
 	if b.until.Add(s.timing.Tenure) <= now {
 		b.wait = 0
 	}
-	if b.wait == 0 {
+	if small := p.Capacity != 0 && p.Capacity < unitBytes; b.wait == 0 && !small {
 		b.wait = s.timing.Handover
-	} else if !b.grown { // seats that go one after another count once
+	} else if b.wait == 0 || !b.grown { // seats that go one after another count once
 		b.wait = backoffFactor * min(max(b.wait, s.timing.Release), s.timing.Tenure/backoffFactor)
 	}
 	b.until, b.grown = now.Add(b.wait), true
+}
+
+// reviseBackoff starts p's wait once it has room again, and ends it if p claims twice the disk.
+// The claim counts even beyond what the invitation vouches for, since it is the peer's own limit that fills.
+func (s *State) reviseBackoff(p *peer, before record.Peer) {
+	switch b := &p.backoff; {
+	case before.Capacity != 0 && cmp.Or(p.Capacity, p.granted)/2 >= before.Capacity:
+		*b = backoff{}
+	case b.grown && !p.Full:
+		b.until, b.grown = s.clock.now.Add(b.wait), false
+	}
 }

@@ -51,9 +51,6 @@ func (s *State) admit(a *record.Admission) (change, error) {
 		return nil, fmt.Errorf("%w: it was cancelled", record.ErrInvitation)
 	case s.expired(&in):
 		return nil, fmt.Errorf("%w: it expired at %v", record.ErrInvitation, in.Expires.Std().UTC())
-	case s.Level() >= record.Level6 && in.Expires != 0 && in.Expires <= s.passed():
-		return nil, fmt.Errorf("%w: it expired at %v, before most stewards' clocks went back; if that time has yet to come, put the clock of steward %s right, or replace that steward",
-			record.ErrInvitation, in.Expires.Std().UTC(), s.Council()[s.latestClock()].ID.Short())
 	case status.Used >= in.Uses:
 		return nil, fmt.Errorf("%w: all %d of its uses are spent", record.ErrInvitation, in.Uses)
 	}

@@ -1,30 +1,37 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
-	"lanternpost.org/lanternpost/proof/prooftest"
 )
+
+func (n *network) reportFull(p *node, full bool) {
+	known, _ := n.Peer(p.id)
+	n.send(p.identity, &record.Enrol{Previous: known.Enrolment, VotingKey: known.VotingKey, Addrs: known.Addrs, CapacityBytes: p.capacity, Full: full})
+	n.run(0)
+}
+
+// overfill waits until p has a seat, and has it lose all its seats for being full.
+func (n *network) overfill(p *node) {
+	n.until(10*time.Minute, "the peer has a seat", func() bool { return len(n.Seats(p.id)) > 0 })
+	n.reportFull(p, true)
+	n.until(10*time.Minute, "the full peer has no seat", func() bool { return len(n.Seats(p.id)) == 0 })
+}
 
 // The peer fills up whenever it is seated, and has room again once it has released the seat's bytes.
 func TestAPeerThatIsSmallerThanASeatIsNotSeatedAgainAndAgain(t *testing.T) {
 	const rounds = 8
 	n, seatings := newNetwork(t, 7), 0
 	small := n.join("", 16e6)
-	report := func(full bool) {
-		known, _ := n.Peer(small.id)
-		n.send(small.identity, &record.Enrol{Previous: known.Enrolment, VotingKey: known.VotingKey, Addrs: known.Addrs, CapacityBytes: small.capacity, Full: full})
-	}
 	for range rounds {
 		if n.run(2 * time.Minute); len(n.Seats(small.id)) > 0 {
 			seatings++
-			report(true)
+			n.reportFull(small, true)
 			n.until(10*time.Minute, "the full peer has no seat", func() bool { return len(n.Seats(small.id)) == 0 })
-			report(false)
+			n.reportFull(small, false)
 		}
 	}
 	if seatings > rounds/2 {
@@ -32,18 +39,53 @@ func TestAPeerThatIsSmallerThanASeatIsNotSeatedAgainAndAgain(t *testing.T) {
 	}
 }
 
-func TestAnExpiredInvitationStaysExpiredWhenClocksAreSetBack(t *testing.T) {
-	n, owner := newNetwork(t, 7), prooftest.Secret("late owner")
-	token := n.invite(record.Offer{For: record.ForCollections, Uses: 1, Expires: n.now.Add(proof.Duration(time.Minute))})
-	register := func() error { return n.try(n.sign(owner, &record.Register{Admission: token.Admit(owner.Key())})) }
-	n.run(2 * time.Minute)
-	n.setClocks(n.stewards, 0)
-	if err := register(); !errors.Is(err, record.ErrInvitation) {
-		t.Fatalf("while the clocks are right: %v", err)
+// A peer stays full until it has released the bytes, which takes a Release or far longer.
+func TestAFullPeersWaitBeginsWhenItHasRoomAgain(t *testing.T) {
+	for _, releases := range []time.Duration{1, 10} {
+		n := newNetwork(t, 7)
+		small, release := n.join("", 16e6), n.g.Timing.Release.Std()
+		n.overfill(small)
+		n.run(releases * release)
+		n.reportFull(small, false)
+		if n.run(3 * release); len(n.Seats(small.id)) > 0 {
+			t.Errorf("after it was full for %v, the peer is seated again with no wait", releases*release)
+		}
+		n.until(10*time.Minute, "the peer is tried again", func() bool { return len(n.Seats(small.id)) > 0 })
 	}
-	n.setClocks(n.stewards[:3], -24*time.Hour)
-	if err := register(); !errors.Is(err, record.ErrInvitation) {
-		t.Errorf("with three clocks set back, the expired invitation gives %v", err)
+}
+
+func TestAPeerThatWaitsStillRelievesAFullOne(t *testing.T) {
+	n := newNetwork(t, 7)
+	small, other := n.join("", 16e6), n.nodes[0]
+	n.overfill(small)
+	n.reportFull(small, false)
+	n.reportFull(other, true)
+	n.until(2*n.g.Timing.Release.Std(), "the waiting peer takes a seat", func() bool { return len(n.Seats(small.id)) > 0 })
+}
+
+func TestADoubledLimitEndsAFullPeersWaitWhateverItsInvitationSays(t *testing.T) {
+	for _, c := range []struct {
+		vouched, from, to int64
+		ends              bool
+	}{
+		{0, 16e6, 1e9, true},
+		{31e6, 16e6, 1e9, true},
+		{0, 50e9, 100e9, true},
+		{0, 16e6, 0, true},
+		{0, 16e6, 24e6, false},
+		{0, 0, 500e9, false}, // it has only measured its uplink
+	} {
+		n := newNetwork(t, 7)
+		p := n.joinWith(n.invite(record.Offer{For: record.ForPeers, Uses: 1, CapacityBytes: c.vouched}), c.from)
+		for range 2 {
+			n.overfill(p)
+			n.reportFull(p, false)
+		}
+		p.capacity = c.to
+		n.restart(p)
+		if n.run(3 * n.g.Timing.Release.Std()); len(n.Seats(p.id)) > 0 != c.ends {
+			t.Errorf("%+v: the peer has %d seats", c, len(n.Seats(p.id)))
+		}
 	}
 }
 

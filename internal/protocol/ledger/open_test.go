@@ -12,6 +12,24 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
+func TestAnExpiredInvitationStaysExpiredWhenClocksAreSetBack(t *testing.T) {
+	if knownbug.Open(t, "stewards-483", "the expired invitation gives <nil>") {
+		return
+	}
+	n, owner := newNetwork(t, 7), prooftest.Secret("late owner")
+	token := n.invite(record.Offer{For: record.ForCollections, Uses: 1, Expires: n.now.Add(proof.Duration(time.Minute))})
+	register := func() error { return n.try(n.sign(owner, &record.Register{Admission: token.Admit(owner.Key())})) }
+	n.run(2 * time.Minute)
+	n.setClocks(n.stewards, 0)
+	if err := register(); !errors.Is(err, record.ErrInvitation) {
+		t.Fatalf("while the clocks are right: %v", err)
+	}
+	n.setClocks(n.stewards[:3], -24*time.Hour)
+	if err := register(); !errors.Is(err, record.ErrInvitation) {
+		t.Errorf("with three clocks set back, the expired invitation gives %v", err)
+	}
+}
+
 func TestAnExpiredInvitationStaysExpiredWhenEveryClockIsSetBack(t *testing.T) {
 	if knownbug.Open(t, "stewards-700", "the expired invitation gives <nil>") {
 		return

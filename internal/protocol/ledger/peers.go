@@ -159,7 +159,7 @@ func (s *State) Needs(id proof.Key) bool {
 
 // update runs edit on p, and brings up to date all that depends on p.
 func (s *State) update(p *peer, edit func()) {
-	was, before, capacity := p.seatable(), p.Peer, p.capacity()
+	was, before := p.seatable(), p.Peer
 	s.count(p, -1)
 	edit()
 	p.changed = s.history.epochs
@@ -182,10 +182,7 @@ func (s *State) update(p *peer, edit func()) {
 	if s.Level() >= record.Level6 && before.Presence != record.Live && p.live() && s.absentAt(p) <= s.clock.up {
 		p.returnedAt = s.clock.up
 	}
-	p.backoff.grown = p.backoff.grown && p.Full
-	if p.capacity()/2 >= capacity { // what did not fit says nothing of so much larger a disk
-		p.backoff = backoff{}
-	}
+	s.reviseBackoff(p, before)
 	s.notePresence(p, before)
 	s.bookTurn(p)
 	for _, c := range p.seats {
