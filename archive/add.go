@@ -128,8 +128,13 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 			return nil, err
 		}
 	}
-	if err := a.recordMounts(ctx, tree, &m); err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+	if len(tree.mounts) > 0 {
+		f.MountsUnrecorded = a.recordMounts(ctx, tree, &m)
+	} else if o.Replace && last.holds.IsFolder {
+		f.MountsUnrecorded = a.clearMounts(ctx, &m)
+	}
+	if f.MountsUnrecorded != nil && ctx.Err() != nil {
+		return nil, context.Cause(ctx)
 	}
 
 	// The name is listed first, so that no interruption leaves a saved folder out.
@@ -147,6 +152,9 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		block = a.confirm(ctx, name, block, client.GetOptions{NoBytes: true})
 	}
 	if !unchanged() || !block.Fresh || !block.Kept || blemished(block) {
+		if len(tree.mounts) > 0 && f.MountsUnrecorded != nil { // no revision is saved without its record
+			return nil, f.MountsUnrecorded
+		}
 		m.Date, m.Note = proof.At(time.Now()), o.Note
 		if block, err = a.commit(ctx, name, &m, last); err != nil {
 			return nil, err

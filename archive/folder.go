@@ -110,6 +110,8 @@ type Folder struct {
 	Unlisted error
 	ListGap  bool
 	Replaced Predecessor // zero if Add had nothing to write
+	// MountsUnrecorded says why the record of the tree's mount points may be out of date. The same Add, run again, tries again.
+	MountsUnrecorded error
 	// TitleUnsure means that Add was given no title and could not read the newest revision's, so Title is an older one's, or empty.
 	TitleUnsure bool
 	// QuotaUnchecked says why Add could not find out whether there is a quota, or how much of it is left.

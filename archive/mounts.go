@@ -2,12 +2,14 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -50,11 +52,8 @@ func (t *diskTree) mountRecord() (record []byte) {
 	return record
 }
 
-// recordMounts saves the record of a tree that has been uploaded as m, if it has a mount point.
+// recordMounts saves the record of a tree that has been uploaded as m.
 func (a *Archive) recordMounts(ctx context.Context, t *diskTree, m *Manifest) error {
-	if len(t.mounts) == 0 {
-		return nil
-	}
 	record := t.mountRecord()
 	_, _, err := hedge(ctx, &a.writes, mountNames(m), func(ctx context.Context, _ int, name string, _ func()) (*client.Block, error) {
 		if b := a.kept(ctx, a.chunks, name); b != nil && contentOf(b) == proof.ContentRoot(record) {
@@ -65,14 +64,36 @@ func (a *Archive) recordMounts(ctx context.Context, t *diskTree, m *Manifest) er
 	return err
 }
 
-// mountsOf returns the mount points that a manifest's tree had. A record that a gap hides counts as none, so that an owner can go on after a loss.
+// clearMounts empties whatever record an earlier tree with the same index has left, under each of its names.
+func (a *Archive) clearMounts(ctx context.Context, m *Manifest) error {
+	var wg sync.WaitGroup
+	errs := make([]error, mountSalts)
+	for i, name := range mountNames(m) {
+		wg.Go(func() {
+			if _, err := a.readMounts(ctx, name); err == nil {
+				_, errs[i] = a.put(ctx, a.chunks, name, nil, client.PutOptions{})
+			} else if !errors.Is(err, client.ErrAbsent) {
+				errs[i] = err
+			}
+		})
+	}
+	wg.Wait()
+	return cmp.Or(errs...)
+}
+
+// readMounts reads one name of a record. One that was cleared is absent, and so is one that a gap hides, so that an owner can go on after a loss.
+func (a *Archive) readMounts(ctx context.Context, name string) (*client.Block, error) {
+	b, err := a.get(ctx, a.chunks, name, client.GetOptions{})
+	if errors.Is(err, client.ErrGap) || err == nil && len(b.Data) == 0 {
+		return nil, client.ErrAbsent
+	}
+	return b, err
+}
+
+// mountsOf returns the mount points that a manifest's tree had.
 func (a *Archive) mountsOf(ctx context.Context, m *Manifest) ([]string, error) {
 	b, _, err := hedge(ctx, &a.reads, mountNames(m), func(ctx context.Context, _ int, name string, _ func()) (*client.Block, error) {
-		b, err := a.get(ctx, a.chunks, name, client.GetOptions{})
-		if errors.Is(err, client.ErrGap) {
-			err = client.ErrAbsent
-		}
-		return b, err
+		return a.readMounts(ctx, name)
 	})
 	if errors.Is(err, client.ErrAbsent) {
 		return nil, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -66,14 +67,20 @@ func (t *diskTree) wouldExclude(e Entry) bool {
 	return false
 }
 
-// unchangedSince reports whether a folder is older than a date, by the time that the kernel keeps and no program can set back.
-func (t *diskTree) unchangedSince(dir string, date proof.Time) bool {
+// emptySince reports whether a folder has been empty since before a date, by the time that the kernel keeps and no program can set back.
+func (t *diskTree) emptySince(dir string, date proof.Time) bool {
+	f, err := os.OpenFile(t.onDisk(dir), os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return false // it is no folder, or the upload fails on it too
+	}
+	defer f.Close()
 	var s unix.Stat_t
-	return unix.Lstat(t.onDisk(dir), &s) == nil && s.Mode&unix.S_IFMT == unix.S_IFDIR && proof.At(time.Unix(s.Ctim.Unix()).Add(coarseTimeStep)) < date
+	_, err = f.Readdirnames(1)
+	return err == io.EOF && unix.Fstat(int(f.Fd()), &s) == nil && proof.At(time.Unix(s.Ctim.Unix()).Add(coarseTimeStep)) < date
 }
 
 // checkMounted refuses a tree that lacks entries of the last revision which were on a disk that is no longer mounted. Either that
-// revision's record names the mount point, or the folder has not changed since before the revision, as it would have by a deletion.
+// revision's record names the mount point, or the folder is empty and has not changed since before the revision, as it would have by a deletion.
 //
 // An index that cannot be read is no reason to refuse, since to add a tree again is how an owner mends a loss.
 func (a *Archive) checkMounted(ctx context.Context, name string, b base, t *diskTree) error {
@@ -89,8 +96,8 @@ func (a *Archive) checkMounted(ctx context.Context, name string, b base, t *disk
 		return nil
 	}
 	for _, dir := range missing.emptied {
-		if t.unchangedSince(dir, b.Date) {
-			return refuse(dir, "here has none of them and is older than that revision")
+		if t.emptySince(dir, b.Date) {
+			return refuse(dir, "here is empty and older than that revision")
 		}
 	}
 	mounts, err := a.mountsOf(ctx, &b.Manifest)

@@ -46,7 +46,7 @@ func TestAMountPointWithAMarkerInItIsKnownToo(t *testing.T) {
 		check(t, os.Mkdir(dir+"/disk", 0o755))
 		write(t, dir+"/disk/"+file, noise(10))
 	}
-	time.Sleep(2100 * time.Millisecond)
+	pretendMounted(t, mounted+"/disk")
 	add(t, a, mounted, "tree")
 	if _, err := a.Add(t.Context(), unmounted, "tree", AddOptions{}); err == nil {
 		t.Error("the tree was saved without the disk's files")
@@ -129,6 +129,9 @@ func TestARecordOfMountsThatCannotBeReadIsNotTakenForNone(t *testing.T) {
 	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{}); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("it gives %v", err)
 	}
+	if f, err := a.Add(t.Context(), dir, "tree", AddOptions{Replace: true}); err != nil || f.MountsUnrecorded == nil {
+		t.Errorf("replacing gives %v, or reports no omission", err)
+	}
 }
 
 func TestADiskThatIsAwayForAPartOfAnAddIsNotSavedAsEmpty(t *testing.T) {
@@ -151,5 +154,45 @@ func TestATreeThatIsEmptiedDuringAnAddDoesNotReplaceItsFolder(t *testing.T) {
 	add(t, a, dir, "tree")
 	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: func(Entry) { check(t, os.Remove(dir+"/disk/scans")) }}); !errors.Is(err, ErrWouldReplace) {
 		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAnOldFolderWithOtherFilesIsNotTakenForAMountPoint(t *testing.T) {
+	a, _ := newArchive()
+	v1, v2 := treeOf(t, "assets/a1.js"), treeOf(t, "assets/a2.js")
+	time.Sleep(coarseTimeStep + 100*time.Millisecond) // nothing can set a ctime back
+	add(t, a, v1, "site")
+	add(t, a, v2, "site")
+}
+
+func TestReplacingADiskByItsCopyClearsEveryRecordOfMounts(t *testing.T) {
+	a, m := newArchive()
+	dir, unmount := treeWithDisk(t)
+	f, _ := add(t, a, dir, "tree")
+	_, err := m.Put(t.Context(), mountNames(&f.Manifest)[2], []byte("disk\x00"), client.PutOptions{}) // as a hedged write leaves it
+	check(t, err)
+	unmount()
+	_, err = a.Add(t.Context(), dir, "tree", AddOptions{Replace: true})
+	check(t, errors.Join(err, os.Remove(dir+"/disk/log")))
+	add(t, a, dir, "tree")
+}
+
+func TestARecordOfMountsThatCannotBeSavedStopsOnlyANewRevision(t *testing.T) {
+	a, m := newArchive()
+	dir := treeOf(t, "page")
+	add(t, a, dir, "tree")
+	pretendMounted(t, dir)
+	a.chunks = troubled{collection: m, put: func(name string, save func() error) error {
+		if strings.Contains(name, "/mounts/") {
+			return client.ErrForbidden
+		}
+		return save()
+	}}
+	if f, _ := add(t, a, dir, "tree"); !errors.Is(f.MountsUnrecorded, client.ErrForbidden) {
+		t.Errorf("the omission is reported as %v", f.MountsUnrecorded)
+	}
+	write(t, dir+"/more", noise(1))
+	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{}); !errors.Is(err, client.ErrForbidden) || len(m.revisions["tree"]) != 1 {
+		t.Errorf("a changed tree gives %v, and %d revisions", err, len(m.revisions["tree"]))
 	}
 }

@@ -319,6 +319,9 @@ These were fixed after `df229703`:
 - [archive-767](bugs/archive-767.md): `add` saved a disk that was unmounted during the upload as a deletion
 - [archive-768](bugs/archive-768.md): An `add` under a free name overlooked two kinds of rival
 - [archive-769](bugs/archive-769.md): After a write-off, `If-Match: *` and lists of tags still got 503
+- [archive-870](bugs/archive-870.md): `add` took an old subfolder with other files in it for an unmounted disk
+- [archive-871](bugs/archive-871.md): A record of mount points outlived `add --replace` of a plain copy
+- [archive-872](bugs/archive-872.md): At a spent quota, `add` of an unchanged disk exited with 2
 - [archive-771](bugs/archive-771.md): `add` could report a conflict after it had taken effect
 - [archive-772](bugs/archive-772.md): `Archive.Folders` did not doubt a forked or unanchored list
 - [stewards-629](bugs/stewards-629.md): A steward whose log of consensus could not be read spun, and ignored SIGTERM

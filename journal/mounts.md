@@ -1,7 +1,7 @@
 # Telling an unmounted disk from a deletion
 
 **What ships.** `add` records which folders of a tree are mount points, in a block beside the chunks. The next `add` looks on disk for each entry of the last revision, and needs `--replace` if one is missing below a recorded mount point that is none now.
-It also needs that if a subfolder has none of its entries and has not changed since before that revision. That rule serves revisions which earlier releases made, and a container in which the bare folder is still a bind mount.
+It also needs that if a subfolder that had entries is empty and has not changed since before that revision. That rule serves revisions which earlier releases made, and a container in which the bare folder is still a bind mount.
 
 ## The problem
 
@@ -21,4 +21,6 @@ Each fix guessed from what was left on the disk. But a mount point that was remo
 ## What is left
 
 A revision that an earlier release made has no record until this release adds the tree once with its disks mounted, changed or not. A record that a gap hides counts as none.
+Without a record, or where the bare folder is still a bind mount, a mount point that holds a marker is missed. To guess there [refused ordinary trees](bugs/archive-870.md).
+Only `--replace` [clears a record](bugs/archive-871.md), since otherwise every `add` would have to look for one.
 If the record cannot be read, `add` is refused only where a subfolder has lost all its entries, since otherwise one stalled cohort would stop every `add` that deletes a file.

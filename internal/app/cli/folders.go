@@ -215,6 +215,9 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			Attributes int64 `json:"attributes_not_kept,omitempty"`
 		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.ListGap && !cmd.MendList, folder.Unkept.HardLinks.Count, folder.Unkept.Attributes.Count}
 		warnOfAdd(folder, progress)
+		if folder.MountsUnrecorded != nil {
+			warn("the folder is saved, but a later add may misjudge whether its disks are mounted until you run this command again; recording its mount points gave: %v", folder.MountsUnrecorded)
+		}
 		if folder.TitleUnsure {
 			warn("the last revision of %q could not be read, so its title is taken to be %q; if that is wrong, add it again with --title", cmd.Name, folder.Title)
 		}
