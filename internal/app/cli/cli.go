@@ -123,18 +123,26 @@ func Main() int {
 		warn("%v", err)
 		return exitUsage
 	}
-	if command.Selected().Tag.Has("daemon") {
-		_ = command.BindToProvider(func() context.Context { return interruptibleWithin(daemonStopTime) }) // only another signature could fail
-	}
-	if err = command.Run(&g.globals); err == nil || exitCode(err) == exitCaveat {
-		err = cmp.Or(syncIfFile(os.Stdout), err)
-	}
-	if err != nil {
+	if err := runCommand(command, &g.globals); err != nil {
 		warn("%v", err)
 		g.printMarks(err)
 		return exitCode(err)
 	}
 	return 0
+}
+
+// runCommand runs a command and syncs its result. A daemon's stdout is only a log, so it is not synced:
+// if that failed, a supervisor would restart a peer that has left.
+func runCommand(command *kong.Context, g *globals) error {
+	if command.Selected().Tag.Has("daemon") {
+		_ = command.BindToProvider(func() context.Context { return interruptibleWithin(daemonStopTime) }) // only another signature could fail
+		return command.Run(g)
+	}
+	err := command.Run(g)
+	if err == nil || exitCode(err) == exitCaveat {
+		return cmp.Or(syncIfFile(os.Stdout), err)
+	}
+	return err
 }
 
 // ignoredFlags returns the global flags that were typed, and that the command's "ignores" tag

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -169,7 +170,7 @@ func runPeer(ctx context.Context, p *peer.Peer, dir string, leave <-chan os.Sign
 	case err == nil:
 		err = noteLeft(running, dir)
 	case errors.Is(err, peer.ErrUnaccounted):
-		err = errors.Join(err, durable.WriteFile(home.UnaccountedPath(dir), []byte(err.Error()), 0o644), removeIfThere(home.LeavingPath(dir)))
+		err = errors.Join(err, noteUnaccounted(running, dir, []byte(err.Error())), removeIfThere(home.LeavingPath(dir)))
 	}
 	stop()
 	switch runErr := <-ended; {
@@ -191,12 +192,25 @@ func noteLeft(ctx context.Context, dir string) error {
 	if err == nil {
 		return removeIfThere(home.LeavingPath(dir))
 	}
-	stop, lockErr := home.ShowLeft(dir)
-	if lockErr != nil {
-		return errors.Join(err, lockErr)
+	return showLeft(ctx, dir, nil, err)
+}
+
+// noteUnaccounted is [noteLeft] for a peer whose disks may hold more than it has handed over.
+func noteUnaccounted(ctx context.Context, dir string, doubts []byte) error {
+	if err := durable.WriteFile(home.UnaccountedPath(dir), doubts, 0o644); err != nil {
+		return showLeft(ctx, dir, doubts, err)
+	}
+	return nil
+}
+
+// showLeft stands in for a note that the disk has refused.
+func showLeft(ctx context.Context, dir string, doubts []byte, refusal error) error {
+	stop, err := home.ShowLeft(dir, doubts)
+	if err != nil {
+		return errors.Join(refusal, err)
 	}
 	defer stop()
-	warn("the peer has handed its data over, and its disk cannot note that: %v", err)
+	warn("the leave has ended, and the disk cannot note that: %v", refusal)
 	_ = pause(ctx, showLeftFor)
 	return nil
 }
@@ -223,15 +237,18 @@ func (*leaveCommand) Run(ctx context.Context, g *globals) error {
 		}
 		warn("waiting while the peer hands its data over; it carries on if you stop waiting, and after a restart")
 	}
+	var doubts []byte
 	shown := false
 	for home.Holder(g.Home) != 0 {
-		shown = shown || home.ShowsLeft(g.Home)
+		if !shown {
+			doubts, shown = home.ShowsLeft(g.Home)
+		}
 		if pause(ctx, pollInterval) != nil {
 			return errors.New("interrupted: the peer goes on leaving; keep its store until this command has succeeded")
 		}
 	}
-	if why, err := os.ReadFile(home.UnaccountedPath(g.Home)); err == nil {
-		return fmt.Errorf("%s. It has stopped; do not wipe its disks", why)
+	if why, err := os.ReadFile(home.UnaccountedPath(g.Home)); err == nil || len(doubts) > 0 {
+		return fmt.Errorf("%s. It has stopped; do not wipe its disks", cmp.Or(string(doubts), string(why)))
 	}
 	if _, err := os.Stat(home.LeftPath(g.Home)); err != nil && !shown {
 		return errors.New(`the peer is not running, and has not handed its data over; start it with "lanternpost peer" and try again`)

@@ -45,17 +45,26 @@ func Lock(dir string) (io.Closer, error) {
 
 // Holder returns the id of the process that has locked dir, or 0.
 // The holder itself must not ask: that would release its lock.
-func Holder(dir string) int { return holderOf(lockPath(dir)) }
-
-func holderOf(path string) int {
-	f, err := os.Open(path)
+func Holder(dir string) int {
+	f, err := os.Open(lockPath(dir))
 	if err != nil {
 		return 0
 	}
 	defer f.Close()
-	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
-	if syscall.FcntlFlock(f.Fd(), syscall.F_GETLK, &lock) != nil || lock.Type == syscall.F_UNLCK {
+	return holderOf(f)
+}
+
+func holderOf(f *os.File) int {
+	lock, err := lockAt(f, 0)
+	if err != nil || lock.Type == syscall.F_UNLCK {
 		return 0
 	}
 	return max(int(lock.Pid), 0)
+}
+
+// lockAt returns another process's lock on one byte of a file. Its type is F_UNLCK if there is none.
+func lockAt(f *os.File, offset int64) (syscall.Flock_t, error) {
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK, Start: offset, Len: 1}
+	err := syscall.FcntlFlock(f.Fd(), syscall.F_GETLK, &lock)
+	return lock, err
 }

@@ -12,7 +12,8 @@ import (
 func TestAPeerShowsThatItHasLeftOnlyWhileItHoldsItsHome(t *testing.T) {
 	const dirEnv = "HOME_TEST_LOOK_AT"
 	if dir := os.Getenv(dirEnv); dir != "" {
-		fmt.Println(ShowsLeft(dir))
+		_, shown := ShowsLeft(dir)
+		fmt.Println(shown)
 		return
 	}
 	dir := t.TempDir()
@@ -32,7 +33,7 @@ func TestAPeerShowsThatItHasLeftOnlyWhileItHoldsItsHome(t *testing.T) {
 	}
 	_, err := Identity(dir)
 	must(err)
-	stop, err := ShowLeft(dir)
+	stop, err := ShowLeft(dir, nil)
 	must(err)
 	want(false, "when another program has locked the key")
 	lock, err := Lock(dir)
