@@ -300,7 +300,7 @@ These were fixed after `df229703`:
 - [verdict-782](bugs/verdict-782.md): `where` missed a holder that had been back for under a minute
 - [verdict-783](bugs/verdict-783.md): `loss` and `corruption` findings stayed open after the revision was mended or pruned
 - [store-487](bugs/store-487.md): `leave` did not end on a store that cannot write
-- [store-880](bugs/store-880.md): On a read-only home, `leave` did not say why it failed
+- [store-880](bugs/store-880.md): On a read-only home, `leave` gave wrong advice when it failed
 - [store-881](bugs/store-881.md): A peer that had left exited with 1 if its stdout was on the failing disk
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside

@@ -1,4 +1,4 @@
-# store-880: On a read-only home, `leave` did not say why it failed
+# store-880: On a read-only home, `leave` gave wrong advice when it failed
 
 Status: fixed.
 
@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** The peer could not write `unaccounted`, and its lock could show only success.
 
-**Fix.** The peer shows the text of that note in further locks on its key, one for each byte. A waiting `leave` prints the same reason as on a writable home. The peer's log could not serve, since it may be on the same disk.
+**Fix.** The lock shows either ending. A waiting `leave` says that the disks may hold more and must be kept, and points to the peer's output for the reason.
 
-**Cost.** Such a peer stops five seconds later. Only a `leave` that is waiting at the end gets the reason. Bytes that are set aside still make `leave` exit with 1, as documented, even if the members hold that revision.
+**Cost.** Such a peer stops five seconds later. Only a `leave` that is waiting at the end finds out, and the reason is lost if the output goes to the same disk. Bytes that are set aside still make `leave` exit with 1, as documented, even if the members hold that revision.
 
-**Test.** `TestLeaveNamesTheDoubtsThatTheHomeCannotNote` in `internal/app/cli`.
+**Test.** `TestLeaveSaysToKeepTheDisksThoughTheHomeCannotNoteItsDoubts` in `internal/app/cli`.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -192,20 +191,20 @@ func noteLeft(ctx context.Context, dir string) error {
 	if err == nil {
 		return removeIfThere(home.LeavingPath(dir))
 	}
-	return showLeft(ctx, dir, nil, err)
+	return showEnding(ctx, dir, home.Left, err)
 }
 
 // noteUnaccounted is [noteLeft] for a peer whose disks may hold more than it has handed over.
 func noteUnaccounted(ctx context.Context, dir string, doubts []byte) error {
 	if err := durable.WriteFile(home.UnaccountedPath(dir), doubts, 0o644); err != nil {
-		return showLeft(ctx, dir, doubts, err)
+		return showEnding(ctx, dir, home.Unaccounted, err)
 	}
 	return nil
 }
 
-// showLeft stands in for a note that the disk has refused.
-func showLeft(ctx context.Context, dir string, doubts []byte, refusal error) error {
-	stop, err := home.ShowLeft(dir, doubts)
+// showEnding stands in for a note that the disk has refused.
+func showEnding(ctx context.Context, dir string, e home.Ending, refusal error) error {
+	stop, err := home.ShowEnding(dir, e)
 	if err != nil {
 		return errors.Join(refusal, err)
 	}
@@ -237,20 +236,19 @@ func (*leaveCommand) Run(ctx context.Context, g *globals) error {
 		}
 		warn("waiting while the peer hands its data over; it carries on if you stop waiting, and after a restart")
 	}
-	var doubts []byte
-	shown := false
+	shown := home.NotShown
 	for home.Holder(g.Home) != 0 {
-		if !shown {
-			doubts, shown = home.ShowsLeft(g.Home)
-		}
+		shown = max(shown, home.ShownEnding(g.Home))
 		if pause(ctx, pollInterval) != nil {
 			return errors.New("interrupted: the peer goes on leaving; keep its store until this command has succeeded")
 		}
 	}
-	if why, err := os.ReadFile(home.UnaccountedPath(g.Home)); err == nil || len(doubts) > 0 {
-		return fmt.Errorf("%s. It has stopped; do not wipe its disks", cmp.Or(string(doubts), string(why)))
+	if why, err := os.ReadFile(home.UnaccountedPath(g.Home)); err == nil {
+		return fmt.Errorf("%s. It has stopped; do not wipe its disks", why)
+	} else if shown == home.Unaccounted {
+		return fmt.Errorf("%w; its home takes no note, so the reason is only in the peer's last line of output. It has stopped; do not wipe its disks", peer.ErrUnaccounted)
 	}
-	if _, err := os.Stat(home.LeftPath(g.Home)); err != nil && !shown {
+	if _, err := os.Stat(home.LeftPath(g.Home)); err != nil && shown != home.Left {
 		return errors.New(`the peer is not running, and has not handed its data over; start it with "lanternpost peer" and try again`)
 	}
 	return g.print(map[string]bool{"left": true}, "the peer has handed its data over and stopped; %s may be deleted\n"+

@@ -2,16 +2,19 @@ package cli
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/alecthomas/kong"
 	"golang.org/x/sys/unix"
 
+	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
@@ -23,8 +26,8 @@ func stopOn(t *testing.T, err error) {
 }
 
 // A process does not see its own locks, so another one plays the peer. A folder in the note's place refuses it even to root.
-func TestLeaveNamesTheDoubtsThatTheHomeCannotNote(t *testing.T) {
-	const dirEnv, doubts = "CLI_TEST_LEAVE_FROM", "/srv/bücher\xff/store has 1 stretch of its log set aside"
+func TestLeaveSaysToKeepTheDisksThoughTheHomeCannotNoteItsDoubts(t *testing.T) {
+	const dirEnv, doubts = "CLI_TEST_LEAVE_FROM", "the store has 1 stretch of its log set aside"
 	if dir := os.Getenv(dirEnv); dir != "" {
 		leave := make(chan os.Signal, 1)
 		signal.Notify(leave, leaveSignal)
@@ -49,7 +52,7 @@ func TestLeaveNamesTheDoubtsThatTheHomeCannotNote(t *testing.T) {
 	t.Cleanup(func() { _ = child.Wait() })
 	_, err = bufio.NewReader(out).ReadString('\n')
 	stopOn(t, err)
-	if err := new(leaveCommand).Run(t.Context(), &globals{Home: dir}); fmt.Sprint(err) != doubts+". It has stopped; do not wipe its disks" {
+	if err := new(leaveCommand).Run(t.Context(), &globals{Home: dir}); !errors.Is(err, peer.ErrUnaccounted) || !strings.HasSuffix(err.Error(), "do not wipe its disks") {
 		t.Errorf("leave ends with: %v", err)
 	}
 }

@@ -45,26 +45,18 @@ func Lock(dir string) (io.Closer, error) {
 
 // Holder returns the id of the process that has locked dir, or 0.
 // The holder itself must not ask: that would release its lock.
-func Holder(dir string) int {
-	f, err := os.Open(lockPath(dir))
+func Holder(dir string) int { return max(int(lockOn(lockPath(dir)).Pid), 0) }
+
+// lockOn returns another process's lock on a file, or zero.
+func lockOn(path string) syscall.Flock_t {
+	f, err := os.Open(path)
 	if err != nil {
-		return 0
+		return syscall.Flock_t{}
 	}
 	defer f.Close()
-	return holderOf(f)
-}
-
-func holderOf(f *os.File) int {
-	lock, err := lockAt(f, 0)
-	if err != nil || lock.Type == syscall.F_UNLCK {
-		return 0
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	if syscall.FcntlFlock(f.Fd(), syscall.F_GETLK, &lock) != nil || lock.Type == syscall.F_UNLCK {
+		return syscall.Flock_t{}
 	}
-	return max(int(lock.Pid), 0)
-}
-
-// lockAt returns another process's lock on one byte of a file. Its type is F_UNLCK if there is none.
-func lockAt(f *os.File, offset int64) (syscall.Flock_t, error) {
-	lock := syscall.Flock_t{Type: syscall.F_WRLCK, Start: offset, Len: 1}
-	err := syscall.FcntlFlock(f.Fd(), syscall.F_GETLK, &lock)
-	return lock, err
+	return lock
 }

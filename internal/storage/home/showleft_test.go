@@ -12,8 +12,7 @@ import (
 func TestAPeerShowsThatItHasLeftOnlyWhileItHoldsItsHome(t *testing.T) {
 	const dirEnv = "HOME_TEST_LOOK_AT"
 	if dir := os.Getenv(dirEnv); dir != "" {
-		_, shown := ShowsLeft(dir)
-		fmt.Println(shown)
+		fmt.Println(ShownEnding(dir) == Left)
 		return
 	}
 	dir := t.TempDir()
@@ -33,7 +32,7 @@ func TestAPeerShowsThatItHasLeftOnlyWhileItHoldsItsHome(t *testing.T) {
 	}
 	_, err := Identity(dir)
 	must(err)
-	stop, err := ShowLeft(dir, nil)
+	stop, err := ShowEnding(dir, Left)
 	must(err)
 	want(false, "when another program has locked the key")
 	lock, err := Lock(dir)
