@@ -89,14 +89,20 @@ func (a *Archive) peek(ctx context.Context, name string) (*client.Block, error) 
 	started := time.Now()
 	ctx, cancel := client.WithTimeout(ctx, a.timeout)
 	defer cancel()
+	late := func() bool {
+		return ctx.Err() != nil || time.Since(started) >= cmp.Or(a.timeout, client.DefaultTimeout)
+	}
 	for {
 		b, err := a.chunks.Get(ctx, name, client.GetOptions{NoBytes: true, PeekBytes: maxManifestBytes})
+		if err != nil && late() { // a read that has no time hears nobody, and its error would hide the cause
+			return b, err
+		}
 		unconfirmed := err == nil && !confirmed(b) || errors.Is(err, client.ErrDeleted) && errors.Is(err, client.ErrRefused)
 		if unconfirmed && !hasGap(b, err) {
 			b, err = a.chunks.Get(ctx, name, client.GetOptions{NoBytes: true, Strict: true})
 		}
 		hopeless := errors.Is(err, client.ErrGap) || errors.Is(err, wire.ErrBusy)
-		if !errors.Is(err, client.ErrRefused) || hopeless || !a.pause(ctx, 1) || time.Since(started) >= cmp.Or(a.timeout, client.DefaultTimeout) {
+		if !errors.Is(err, client.ErrRefused) || hopeless || !a.pause(ctx, 1) || late() {
 			return b, err
 		}
 	}

@@ -74,6 +74,17 @@ func (n *Network) diagnose(ctx context.Context, block *proof.BlockID) (explain f
 	}
 }
 
+// stewardsDown returns a function that starts a probe when it is first called, and reports whether that has blamed the stewards yet.
+func (n *Network) stewardsDown(block *proof.BlockID) func() bool {
+	var p *probe
+	return func() bool {
+		if p == nil {
+			p = n.probe(block)
+		}
+		return errors.Is(p.found(), ErrStewards)
+	}
+}
+
 func (n *Network) probeTime() time.Duration {
 	return min(max(3*n.line.Trip(), leastProbeTime), mostProbeTime)
 }
@@ -144,6 +155,11 @@ func (p *probe) wait(ctx context.Context) error {
 	case <-p.done:
 	case <-ctx.Done():
 	}
+	return p.found()
+}
+
+// found returns the cause, if p is over and has found one.
+func (p *probe) found() error {
 	select {
 	case <-p.done:
 		return p.cause

@@ -77,6 +77,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	}
 	link := call.link
 	read.Patient, read.InLine = call.patient(), func(since time.Time) { call.progress(since, 0) }
+	read.StewardsDown = c.network.stewardsDown(&id)
 	defer c.network.diagnose(ctx, &id)(&err)
 	reading, err := c.network.quorum.Read(renewableLink{link, call}, read)
 	if err != nil {

@@ -206,6 +206,11 @@ These were fixed after `df229703`:
 - [reads-461](bugs/reads-461.md): On a line of 1 or 2 Mbit/s, `ls --blocks` leaves out many names, and exits with 9
 - [reads-462](bugs/reads-462.md): With a round trip of 1.2 s or more, reads are unconfirmed, or are refused as if nobody answered
 - [reads-466](bugs/reads-466.md): During a long handover, a read of a deleted block is refused after 3 s, whatever `--timeout` says
+- [reads-890](bugs/reads-890.md): With many cohorts, `ls --blocks` took three times as long
+- [reads-891](bugs/reads-891.md): With the stewards down, deleted names added a whole timeout to `ls`, `add` and `put`
+- [archive-892](bugs/archive-892.md): `put --timeout` over a deleted name said that no member had answered
+- [transport-893](bugs/transport-893.md): With UDP dropped, a new client 0.7 s away got unconfirmed reads
+- [reads-894](bugs/reads-894.md): A read gave up on a cohort's leavers after one search that ran out of time
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-740](bugs/transport-740.md): Calls to one stalled cohort made a gateway refuse calls to sound cohorts

@@ -102,11 +102,16 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 	}
 	n.datagrams.Go(datagram.Request{
 		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
+		Page:  rpc.Is[*wire.ListNames](o.request),
 		Trial: func(over func()) { n.tryStream(to, over) },
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.datagrams.Peers.Setbacks.Count(flow.Streamed)
-				n.sendFrame(to, key, p, max(o.timeout-time.Since(now), o.timeout/2), o.watcher, receive)
+				left := max(o.timeout-time.Since(now), o.timeout/2)
+				if n.datagrams.Peers.NoDatagrams.Load() { // our own line has used that time, and the target has had none
+					left = o.timeout
+				}
+				n.sendFrame(to, key, p, left, o.watcher, receive)
 				return
 			}
 			pool.Put(p.frame)

@@ -14,10 +14,14 @@ import (
 
 // A term opens once its members have the proofs. The bytes follow, and until then only those who have left may have them.
 
+// maxLateSearches bounds the searches that run out of time, or leavers that are dead would use up the time for a fallback.
+const maxLateSearches = 3
+
 // leavers is what a read keeps, from one round to the next, of its search among those for one revision.
 type leavers struct {
 	ref    proof.Ref
 	inVain bool        // none says that it has the bytes
+	late   int         // searches that found no holder while answers were still due
 	pieces *piece.Set  // nil until it is needed
 	failed []proof.Key // those who said so, and were shunned for what they then did
 }
@@ -38,16 +42,22 @@ func (r *read) turnToLeavers() {
 	if r.leavers.inVain || len(lacking) <= r.genesis.Faults() {
 		return
 	}
-	holders := r.holdersAmong(r.leaversNamedBy(lacking))
-	if r.leavers.inVain = len(holders) == 0; !r.leavers.inVain {
+	named, membersLate := r.leaversNamedBy(lacking)
+	switch holders, leaversLate := r.holdersAmong(named); {
+	case len(holders) > 0:
 		r.fetchFrom(holders, best.Proof().Proposal.Size)
+	case membersLate && len(named) == 0, leaversLate:
+		r.leavers.late++
+		r.leavers.inVain = r.leavers.late == maxLateSearches
+	default:
+		r.leavers.inVain = true
 	}
 }
 
 // leaversNamedBy returns those whom more members name than can be lying, at each address that is given for them.
-func (r *read) leaversNamedBy(members []proof.Contact) (named []proof.Contact) {
+func (r *read) leaversNamedBy(members []proof.Contact) (named []proof.Contact, timedOut bool) {
 	votes := make(map[proof.Key]int)
-	r.canvass(members, &wire.AskSample{Ref: r.leavers.ref}, len(members), func(a rpc.Answer) bool {
+	timedOut = r.canvass(members, &wire.AskSample{Ref: r.leavers.ref}, len(members), func(a rpc.Answer) bool {
 		sample, err := rpc.As[*wire.Sample](a)
 		if err != nil {
 			return false
@@ -62,15 +72,15 @@ func (r *read) leaversNamedBy(members []proof.Contact) (named []proof.Contact) {
 		}
 		return true
 	})
-	return slices.DeleteFunc(named, func(peer proof.Contact) bool { return votes[peer.ID] <= r.genesis.Faults() })
+	return slices.DeleteFunc(named, func(peer proof.Contact) bool { return votes[peer.ID] <= r.genesis.Faults() }), timedOut
 }
 
 // holdersAmong returns the peers that say that they have the bytes. Their heads are no evidence, so the tally does not see them.
 // One that has let this read down is left out, or it could use up every round, and the time for a fallback.
-func (r *read) holdersAmong(peers []proof.Contact) (holders []fetch.Source) {
+func (r *read) holdersAmong(peers []proof.Contact) (holders []fetch.Source, timedOut bool) {
 	ref, asked := r.leavers.ref, r.link.Now()
 	peers = slices.DeleteFunc(peers, func(peer proof.Contact) bool { return slices.Contains(r.leavers.failed, peer.ID) })
-	r.canvass(peers, &wire.Query{Block: r.block, Revision: ref.Revision}, r.genesis.Threshold, func(a rpc.Answer) bool {
+	timedOut = r.canvass(peers, &wire.Query{Block: r.block, Revision: ref.Revision}, r.genesis.Threshold, func(a rpc.Answer) bool {
 		head, err := rpc.As[*wire.Head](a)
 		if err != nil || !head.Held || head.Revision != ref.Revision || slices.ContainsFunc(holders, func(s fetch.Source) bool { return s.ID == a.From.ID }) {
 			return false
@@ -81,7 +91,7 @@ func (r *read) holdersAmong(peers []proof.Contact) (holders []fetch.Source) {
 		})
 		return true
 	})
-	return holders
+	return holders, timedOut
 }
 
 // fetchFrom gives the tally the bytes, if the holders send them.

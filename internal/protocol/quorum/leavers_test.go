@@ -52,3 +52,41 @@ func TestALargeBlockComesFromItsLeaversWhateverLiarsName(t *testing.T) {
 		t.Errorf("%d bytes, fresh %v, kept %v: %v", len(reading.Bytes), reading.Fresh, reading.Kept, err)
 	}
 }
+
+func TestASearchForLeaversThatRanOutOfTimeIsMadeAgain(t *testing.T) {
+	net, data := prooftest.New(5, 7), []byte("first edition")
+	old, now := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	p := old.Commit("atlas", 1, data)
+	for _, silent := range []string{"members", "leavers"} {
+		toLose := map[string]int{silent: 7}
+		link := rpctest.NewLink(net.Now.Std(), 10*time.Second, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			left := old.Charter.Seat(to.ID) >= 0
+			switch request.(type) {
+			case *wire.Locate:
+				return &wire.Located{Route: routeTo(now)}, hop
+			case *wire.Query:
+				if left && toLose["leavers"] > 0 {
+					toLose["leavers"]--
+					return nil, rpctest.Never
+				}
+				standing := wire.Standing{Term: now.Charter.Term, Open: !left}
+				return &wire.Head{Standing: standing, Revision: p.Proposal.Revision, Hash: p.Proposal.Hash(), Size: p.Proposal.Size, Held: left, Copy: &wire.Copy{Proof: *p}}, hop
+			case *wire.AskSample:
+				if toLose["members"]--; toLose["members"] >= 0 {
+					return nil, rpctest.Never
+				}
+				return &wire.Sample{Fetching: true, Former: routeTo(old).Contacts()}, hop
+			case *wire.Fetch:
+				if left {
+					return &wire.Copy{Proof: *p, Bytes: data}, hop
+				}
+			}
+			return wire.Fail(wire.ErrMissing), hop
+		})
+		reader := quorum.NewClient(net.Verifier(), 8, nil)
+		_, _ = reader.Learn(routeTo(now))
+		if reading, err := reader.Read(link, quorum.Read{Block: p.Proposal.Block()}); err != nil || !bytes.Equal(reading.Bytes, data) {
+			t.Errorf("the %s missed one request each, and the read gives %q, %v", silent, reading.Bytes, err)
+		}
+	}
+}

@@ -53,7 +53,7 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 	if err := r.heed(wire.Read); err != nil {
 		return Reading{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	for attempt := 0; ; attempt++ {
+	for attempt, began := 0, link.Now(); ; attempt++ {
 		if r.gather(); r.route == noRoute {
 			if err := r.settle(); err != nil {
 				return Reading{}, err
@@ -93,7 +93,7 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		if !final && attempt == fallbackAttempt && r.fallBack() {
 			reading, final, err = r.conclude()
 		}
-		if err == nil && r.isUnconfirmedTombstone(reading) {
+		if err == nil && r.isUnconfirmedTombstone(reading) && r.awaitsHandover(link.Now().Sub(began)) {
 			final = false
 		}
 		if final && err == nil {
@@ -108,6 +108,16 @@ func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 		}
 		r.relocate()
 	}
+}
+
+// tombstonePatience outlasts the handover that follows a member's orderly restart.
+const tombstonePatience = 2 * time.Second
+
+// awaitsHandover reports whether a read that has waited so long for a tombstone to be confirmed goes on. With the
+// stewards down no handover can end. It asks about them from halfway, so as to have the answer in time.
+func (r *read) awaitsHandover(waited time.Duration) bool {
+	down := waited >= tombstonePatience/2 && r.StewardsDown != nil && r.StewardsDown()
+	return !down || waited < tombstonePatience
 }
 
 // isUnconfirmedTombstone reports whether a reading is of no use to its caller for now: there are no bytes to return, and "absent" has to be confirmed.

@@ -146,7 +146,7 @@ func (r *read) handOn(v proof.Verified, lacking []proof.Contact) {
 }
 
 // canvass sends a short request to some peers. It waits a while for all to answer, or until enough of the answers count.
-func (r *read) canvass(peers []proof.Contact, request wire.Message, enough int, counts func(rpc.Answer) bool) {
+func (r *read) canvass(peers []proof.Contact, request wire.Message, enough int, counts func(rpc.Answer) bool) (timedOut bool) {
 	for _, peer := range peers {
 		r.link.Ask(peer, request, callTimeout)
 	}
@@ -154,7 +154,7 @@ func (r *read) canvass(peers []proof.Contact, request wire.Message, enough int, 
 	for left := len(peers); left > 0 && enough > 0; {
 		a, ok := r.link.Next(until)
 		if !ok {
-			return
+			return true
 		}
 		if a.Request != request {
 			r.take(a)
@@ -162,4 +162,5 @@ func (r *read) canvass(peers []proof.Contact, request wire.Message, enough int, 
 			enough--
 		}
 	}
+	return false
 }

@@ -54,3 +54,32 @@ func TestTheLogOfADeletedBlockIsListedWhileNoTermIsOpen(t *testing.T) {
 		t.Errorf("%d revisions after %v: %v", len(log), c.now.Sub(began), err)
 	}
 }
+
+func TestAReadOfADeletedBlockWaitsLongOnlyIfAHandoverCanEnd(t *testing.T) {
+	for _, want := range []struct {
+		closedFor, within     time.Duration
+		stewardsDown, settles bool
+	}{
+		{time.Hour, 3 * time.Second, true, false},
+		{1500 * time.Millisecond, 3 * time.Second, true, true},
+		{25 * time.Second, 28 * time.Second, false, true},
+	} {
+		c := newLiveCohort(t)
+		c.saveTombstone(t)
+		began := c.now
+		for seat := range c.members {
+			c.fronts[c.id(seat)] = func(_ wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+				reply := honest()
+				if head, ok := reply.(*wire.Head); ok {
+					head.Open = c.now.Sub(began) >= want.closedFor
+				}
+				respond(reply)
+			}
+		}
+		link := &liveLink{c: c, end: began.Add(time.Minute)}
+		reading, err := c.client().Read(link, quorum.Read{Block: c.block("atlas"), StewardsDown: func() bool { return want.stewardsDown }})
+		if took := c.now.Sub(began); err != nil || reading.Settled != want.settles || took > want.within {
+			t.Errorf("%+v: the read took %v, and is settled: %v; %v", want, took, reading.Settled, err)
+		}
+	}
+}

@@ -89,8 +89,10 @@ func (c *Client) reckon(call *call) {
 		flying = call.reply.flying
 	case call.Bulk && call.held:
 		flying = minWindow
+	case call.Page:
+		flying = min(call.window, c.window.usualPage.fragments())
 	case call.Bulk:
-		flying = min(call.window, c.window.usualReply())
+		flying = min(call.window, c.window.usual.fragments())
 	}
 	c.window.count(call.path, flying-call.flying)
 	call.flying = flying
@@ -166,6 +168,9 @@ func (c *Client) share(call *call) int {
 func (c *Client) request(call *call, now time.Time) effects {
 	if call.retries == 0 && call.reply == nil {
 		call.window, call.asked, call.answered = min(firstWindow, c.share(call)), now, false
+		if call.Page { // many may have been admitted as short ones
+			call.window = min(call.window, max(2*c.window.usualPage.fragments(), minWindow))
+		}
 		call.trip = c.Peers.RoundTrip(call.path.ID)
 		if p := call.path; p.timed.IsZero() && len(p.untimed) < maxUntimed {
 			p.untimed = append(p.untimed, call)
@@ -319,6 +324,9 @@ func (call *call) progress() int {
 }
 
 func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects {
+	if call.Page && call.reply == nil {
+		c.window.usualPage.note(fragments(a.length))
+	}
 	switch r := call.reply; {
 	case a.length <= fragmentBytes:
 		return c.end(call, slices.Clone(a.data), nil)
@@ -327,8 +335,8 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	case r == nil:
 		call.reply = newAssembly(a.edition, a.length, call.window, call.asked)
 		call.held = call.held || call.retries > 0 // either way, its time says nothing of our own line
-		if call.Bulk {
-			c.window.noteReply(fragments(a.length))
+		if call.Bulk && !call.Page {
+			c.window.usual.note(fragments(a.length))
 		}
 	case r.edition != a.edition || len(r.data) != a.length:
 		call.editions++
@@ -453,6 +461,7 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 	if len(c.calls) == 0 { // or an idle peer would wake a second time for each heartbeat
 		c.alarm = time.Time{}
 		c.timer.Stop()
+		c.window.usualPage = firstGuess() // the next list may be of any length
 	}
 	c.window.count(call.path, -call.flying)
 	if r := call.reply; r != nil && !r.short() || r == nil && call.held && reply == nil {

@@ -45,6 +45,7 @@ type Request struct {
 	Body    []byte        // at most MaxLongRequestBytes
 	Long    bool          // the reply may be several times the size of Body
 	Bulk    bool          // the reply may bring a block's bytes, so the call waits for room in the window
+	Page    bool          // with Bulk, the reply is a page of a list, whose length has nothing to do with a block's
 	Timeout time.Duration // without progress: see [flow.Deadline]
 	// Wanted, if set, ends when the reply is no longer wanted. The call then soon ends with [context.Canceled].
 	Wanted context.Context

@@ -44,7 +44,8 @@ type sharedWindow struct {
 	flying      int              // fragments
 	targets     int              // that have any of those
 	vacated     bool             // one has stopped having any, since the waiting calls were last looked through
-	usual       float64          // the fragments in a reply, on average
+	usual       replyLength      // of those that bring a block's bytes
+	usualPage   replyLength      // since the client was last idle
 
 	bytes    int           // of all long replies so far
 	queueing time.Duration // how much longer than usual the latest fragment took
@@ -52,7 +53,7 @@ type sharedWindow struct {
 
 // newSharedWindow returns a window for a socket that holds so many packets.
 func newSharedWindow(capacity int) sharedWindow {
-	return sharedWindow{size: firstSharedWindow * lossTolerance, limit: max(capacity, firstSharedWindow) * lossTolerance, usual: float64(fragments(64 << 10))}
+	return sharedWindow{size: firstSharedWindow * lossTolerance, limit: max(capacity, firstSharedWindow) * lossTolerance, usual: firstGuess(), usualPage: firstGuess()}
 }
 
 func (w *sharedWindow) fragments() int { return w.size / lossTolerance }
@@ -60,7 +61,7 @@ func (w *sharedWindow) fragments() int { return w.size / lossTolerance }
 func (w *sharedWindow) room() int { return w.fragments() - w.flying }
 
 // admits reports whether another call may begin. Calls that each had a few fragments in flight would all take long, so the rest wait.
-func (w *sharedWindow) admits() bool { return w.room() >= min(w.usualReply(), w.fragments()/2) }
+func (w *sharedWindow) admits() bool { return w.room() >= min(w.usual.fragments(), w.fragments()/2) }
 
 // hasPlaceFor reports whether a call may begin whatever room is left. Targets that trickle their replies cannot then keep the others waiting.
 func (w *sharedWindow) hasPlaceFor(p *path) bool { return p.flying == 0 && w.targets < leastTargets }
@@ -85,10 +86,15 @@ func (w *sharedWindow) count(p *path, fragments int) {
 	}
 }
 
-func (w *sharedWindow) usualReply() int { return int(w.usual) + 1 }
+// A replyLength is a moving average of the fragments in a reply.
+type replyLength float64
 
-func (w *sharedWindow) noteReply(fragments int) {
-	w.usual += (float64(min(fragments, firstWindow)) - w.usual) / 8
+func firstGuess() replyLength { return replyLength(fragments(64 << 10)) }
+
+func (l *replyLength) fragments() int { return int(*l) + 1 }
+
+func (l *replyLength) note(fragments int) {
+	*l += (replyLength(min(fragments, firstWindow)) - *l) / 8
 }
 
 // measure takes note of a fragment that took so much longer than its path's least round trip.

@@ -30,6 +30,8 @@ type Question struct {
 	Have      *wire.Copy     // what an earlier read returned; it saves fetching and hashing those bytes again
 
 	InLine func(since time.Time) // if set, it is told of time that the read has spent behind others that were served
+	// StewardsDown, if set, reports whether it is known that no new term can begin. It may start to find out, and must not block.
+	StewardsDown func() bool
 }
 
 // An Outcome is the kind of answer that the evidence allows.
