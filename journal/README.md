@@ -59,6 +59,9 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-700](bugs/stewards-700.md): An expired invitation works again if every steward's clock is set back
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
+- [store-820](bugs/store-820.md): A disk that was mounted again cost its store the id, and a new store began in the bare mount point
+- [store-911](bugs/store-911.md): A peer that is started without its disk begins a new store
+- [store-912](bugs/store-912.md): A peer does not wait for a disk that lay over another mount
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
@@ -99,6 +102,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
 - [stewards-844](bugs/stewards-844.md): If two stewards of four lose their logs in mid-block while the other two have different locks, the ledger stops
 - [stewards-561](bugs/stewards-561.md): A lying steward can put more than one ration in a file of each other steward's log
+- [outside-913](bugs/outside-913.md): `up` does not resume if a steward cannot start though its key is not known to be lost
 - [outside-724](bugs/outside-724.md): `up` does not resume if a replaced steward is lost just after `df229703` has moved its port
 - [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
 - [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
@@ -285,6 +289,7 @@ These were fixed after `df229703`:
 - [stewards-720](bugs/stewards-720.md): `findings` missed a second history until an intact steward restarted
 - [outside-721](bugs/outside-721.md): After a rollback, `up` took a replaced steward whose port had moved for lost
 - [stewards-821](bugs/stewards-821.md): Stewards whose disk had been unmounted said that they had no ledger
+- [stewards-910](bugs/stewards-910.md): Running stewards whose disks came back as older copies began a second history
 - [outside-822](bugs/outside-822.md): `up` did not resume if a steward had lost only its key
 - [stewards-722](bugs/stewards-722.md): Restored stewards forgot a cancellation or a carried motion, though the peers were running
 - [stewards-840](bugs/stewards-840.md): A steward that only lagged reported two histories
@@ -300,7 +305,6 @@ These were fixed after `df229703`:
 - [outside-605](bugs/outside-605.md): A copy of `up`'s folder started beside an older or suspended original
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another
 - [verdict-492](bugs/verdict-492.md): With silent stewards and a `--timeout` of up to 3 s, `status` and `findings` say that no peer answered, though none was asked
-- [store-820](bugs/store-820.md): A disk that was mounted again cost its store the id, and a new store began in the bare mount point
 - [store-781](bugs/store-781.md): A peer reported a pruned revision as lost though its cohort knew of the prune
 - [verdict-782](bugs/verdict-782.md): `where` missed a holder that had been back for under a minute
 - [verdict-783](bugs/verdict-783.md): `loss` and `corruption` findings stayed open after the revision was mended or pruned

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -15,11 +16,8 @@ func TestAStewardWaitsForItsUnmountedDisk(t *testing.T) {
 	onSmallDisk(t, func(disk string) {
 		n := newNetwork(t)
 		d, other := n.stewards[0], n.stewards[1]
-		folder, point := filepath.Join(disk, "steward"), filepath.Join(disk, "point")
-		mount := func() { n.must(syscall.Mount(folder, point, "", syscall.MS_BIND, "")) }
-		n.must(errors.Join(os.CopyFS(folder, os.DirFS(d.config.Dir)), os.Mkdir(point, 0o700)))
-		mount()
-		d.config.Dir = point
+		point := filepath.Join(disk, "point")
+		mount := n.mountAt(d, point)
 		log := d.transcribe()
 		n.start(n.stewards...)
 		p := n.join(other, 4)[0]
@@ -42,5 +40,49 @@ func TestAStewardWaitsForItsUnmountedDisk(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// mountAt moves a steward to a disk of its own, and returns a function that mounts that again.
+func (n *network) mountAt(d *daemon, point string) (mount func()) {
+	folder := point + ".disk"
+	mount = func() { n.must(syscall.Mount(folder, point, "", syscall.MS_BIND, "")) }
+	n.must(errors.Join(os.CopyFS(folder, os.DirFS(d.config.Dir)), os.Mkdir(point, 0o700)))
+	mount()
+	d.config.Dir = point
+	return mount
+}
+
+// They cannot tell their disks from older copies.
+func TestThreeStewardsWhoseDisksAreMountedAgainWaitForTheFourth(t *testing.T) {
+	slow.Test(t)
+	onSmallDisk(t, func(disk string) {
+		n := newNetwork(t)
+		three, fourth := n.stewards[:3], n.stewards[3]
+		var mounts []func()
+		var logs []*transcript
+		for i, d := range three {
+			mounts, logs = append(mounts, n.mountAt(d, filepath.Join(disk, strconv.Itoa(i)))), append(logs, d.transcribe())
+		}
+		n.start(n.stewards...)
+		p := n.join(fourth, 4)[0]
+		for _, d := range three {
+			n.advance(p, d, 1) // so each is through its first wait
+		}
+		fourth.stop()
+		for _, d := range three {
+			n.must(syscall.Unmount(d.config.Dir, syscall.MNT_DETACH))
+		}
+		for _, log := range logs {
+			n.eventually("say that the disk is away", func() error { return log.has("takes no part until its disk is back") })
+		}
+		for _, mount := range mounts {
+			mount()
+		}
+		for _, log := range logs {
+			n.eventually("wait for the fourth", func() error { return log.has("cannot tell that from a return from backups") })
+		}
+		n.start(fourth)
+		n.advance(p, fourth, 1)
 	})
 }

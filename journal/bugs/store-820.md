@@ -1,6 +1,6 @@
 # store-820: A disk that was mounted again cost its store the id, and a new store began in the bare mount point
 
-Status: fixed.
+Status: open. The wait for the disk is built, but the store still takes a new id.
 
 **Found by.** An independent test of the operator's tools.
 
@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** A segment that was missing, or had another inode, counted as a loss whatever the reopened log held. `Mount` made the folder anew on whichever disk its path led to.
 
-**Fix.** A store remembers the mount points on its path, and stays out of service while one of them has no disk. Once reopened, it keeps its id if every segment reaches as far as it did, unsynced records included, and the replay finds no loss. A store that is deleted, or replaced by a backup or by another store, takes a new id as before.
+**Fix.** A store remembers the mount points on its path, and stays out of service while one of them has no disk, unless a link has been changed to lead elsewhere. An independent test found that the wait at first lacked that exception.
 
-**Cost.** A peer whose disk is unmounted for good needs another disk there, or a restart. The index is still rebuilt from the whole log after a remount. A peer that is started without its disk still begins a new store, and so does one whose disk lay over another mount at the same point. A peer whose whole home is away can leave small files, such as its findings, in the mount point.
+Keeping the id was built in `f2e97456`, and taken out before any release. It compared the segments' markers and lengths, but two stores that descend from one copy share their markers. In an independent test, seven peers kept their ids on longer forks, and `get --strict` returned superseded bytes. A fork can have the same id and even the same last record, so only a digest of the records would be certain, and a start does not read them all.
 
-**Test.** `TestAStoreWaitsForItsUnmountedDisk` and `TestAStoreThatIsReplacedWhileOpenKeepsItsIDOnlyIfNothingIsMissing` in `internal/storage/store`.
+**Cost.** A peer whose disk is unmounted for good needs another disk there, or a restart. The wait leaves [store-911](store-911.md) and [store-912](store-912.md). A peer whose whole home is away can leave small files, such as its findings, in the mount point.
+
+**Test.** `TestAStoreKeepsItsIDWhenItsDiskIsMountedAgain` and `TestAStoreThatIsReplacedByAWholeCopyKeepsItsID` in `internal/storage/store` are marked. `TestAStoreWaitsForItsUnmountedDisk` and `TestAStoreFollowsItsLinkToAnotherDisk` show the wait, and `TestAStoreThatIsReplacedWhileOpenKeepsItsIDOnlyIfNothingIsMissing` has the fork.

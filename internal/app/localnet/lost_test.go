@@ -96,3 +96,22 @@ func TestAStewardThatHasLostOnlyItsKeyIsMissed(t *testing.T) {
 		}
 	}
 }
+
+func TestAStewardWhoseKeyCannotBeReadIsMissed(t *testing.T) {
+	if knownbug.Open(t, "outside-913", "the others would wait") {
+		return
+	}
+	n := open(t, t.TempDir())
+	n.Close()
+	dir := n.All(Steward)[0].Dir
+	key := home.IdentityPath(dir)
+	if err := errors.Join(os.MkdirAll(dir+"/consensus/data", 0o700), os.Remove(key), os.Mkdir(key, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := home.Identity(dir); err == nil {
+		t.Fatal("the steward can start")
+	}
+	if len(open(t, n.Dir).LostStewards) != 1 {
+		t.Error("the others would wait for a steward that cannot start")
+	}
+}

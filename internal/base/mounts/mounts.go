@@ -24,16 +24,28 @@ func IsPoint(dir string) bool {
 }
 
 // Points are the mount points that a path has led through.
-type Points []string
+type Points []point
+
+// A point is a mount point, and the part of a path that led through it.
+type point struct{ dir, step string }
+
+// isBare reports whether the disk is gone, unless a link has been changed so that the path leads elsewhere.
+func (p point) isBare() bool {
+	if IsPoint(p.dir) {
+		return false
+	}
+	target, err := filepath.EvalSymlinks(p.step)
+	return err != nil || slices.Contains(lineage(target), p.dir)
+}
 
 // Of returns those of a path, which need not exist yet. They include those of any links on the way.
 func Of(path string) (points Points) {
 	path, _ = filepath.Abs(path) // without a working folder, nothing can be opened there either
-	for _, step := range lineage(path) {
+	for _, step := range slices.Backward(lineage(path)) {
 		target, _ := filepath.EvalSymlinks(step) // empty if it does not exist
 		for _, dir := range lineage(target) {
-			if !slices.Contains(points, dir) && IsPoint(dir) {
-				points = append(points, dir)
+			if !slices.ContainsFunc(points, func(p point) bool { return p.dir == dir }) && IsPoint(dir) {
+				points = append(points, point{dir, step})
 			}
 		}
 	}
@@ -51,7 +63,7 @@ func lineage(path string) (dirs []string) {
 // Check returns ErrUnmounted unless each still has a disk. That may be another disk, so the caller must judge what is on it.
 // The error names no path, since a peer may pass it on to a stranger.
 func (points Points) Check() error {
-	if slices.ContainsFunc(points, func(dir string) bool { return !IsPoint(dir) }) {
+	if slices.ContainsFunc(points, point.isBare) {
 		return fmt.Errorf("%w; mount it again, or restart to go on without it", ErrUnmounted)
 	}
 	return nil

@@ -22,6 +22,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"strings"
 	"sync"
@@ -130,6 +131,7 @@ type Engine struct {
 	skipped atomic.Pointer[round] // of the last forgotten or unlogged vote that it has gone on from
 
 	// These are for the wait at a start; see wait.go.
+	folder     fs.FileInfo  // Dir, when the data was last opened; it belongs to Run
 	admitted   bool         // it has been through that wait, and has run since; it belongs to Run
 	pollErr    error        // why the last poll lacked answers; it belongs to Run
 	untested   atomic.Bool  // it has neither joined stewards who vote nor agreed with a quorum on a block
@@ -154,7 +156,7 @@ func New(c Config, m Machine) *Engine {
 		nodeIDs: recent.New[proof.Key, p2p.ID](4 * proof.MaxSigners),
 	}
 	e.book.Store(&book{LogBytes: minLogBytes})
-	e.untested.Store(true)
+	e.distrustDisk()
 	e.unrecorded.Store(c.Found == nil) // until it has read its disk
 	return e
 }
@@ -185,6 +187,7 @@ func (e *Engine) Run(ctx context.Context) error {
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, mounts.ErrUnmounted) || e.disks.Check() != nil:
+			e.distrustDisk()
 			e.noteHalt()
 			e.standing.wait(wire.WaitForRoom, nil)
 			e.Log.Error("this steward takes no part until its disk is back", "dir", e.Dir, "err", cmp.Or(e.disks.Check(), err))
@@ -257,6 +260,7 @@ func (e *Engine) runOnce(parent context.Context) (err error) {
 		return err
 	}
 	defer d.close()
+	e.noteFolder()
 	e.attach(d, nil)
 	defer e.attach(nil, nil)
 

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,21 @@ type hearing struct {
 	lacking   bool // it is known to lack blocks that nobody has shown it
 	forgetful bool // it has signed votes of which it has no record
 	excusing  bool // it has been patient enough to go by Config.Without
+}
+
+// distrustDisk makes the next run a start, with its wait and its test for a backup. A disk that is mounted again may be an older copy.
+func (e *Engine) distrustDisk() {
+	e.admitted, e.stuckAt = false, 0
+	e.untested.Store(true)
+}
+
+// noteFolder notices a disk that was changed too quickly for its mount point to be seen bare.
+func (e *Engine) noteFolder() {
+	folder, _ := os.Stat(e.Dir) // nil is the same as no other
+	if !os.SameFile(folder, e.folder) {
+		e.distrustDisk()
+	}
+	e.folder = folder
 }
 
 // mustWait applies the rule.

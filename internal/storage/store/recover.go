@@ -74,7 +74,7 @@ func (s *Store) recoverFrom(err error) bool {
 		return cause == nil && errors.Is(err, index.ErrUnreadable) // reopening would forget that a sync has failed
 	}
 	if !s.log.Intact() || errors.Is(s.log.Err(), seglog.ErrVanished) {
-		cause = seglog.ErrVanished // which is no loss if the disk has only been mounted again
+		cause = fmt.Errorf("%w: %w", errLoss, seglog.ErrVanished)
 	} else if cause == nil {
 		return true // someone else was first
 	} else if s.log.Sync() != nil {
@@ -171,7 +171,7 @@ func (s *Store) load(cause error, reached Mark) error {
 	if cause != nil {
 		furthest = max(furthest, s.state.through.Segment)
 		log.Expect(s.state.through)
-		if log.Bytes() > 0 || isAny(cause, errLoss, seglog.ErrVanished) {
+		if log.Bytes() > 0 || errors.Is(cause, errLoss) {
 			s.logger.Warn("store: rebuilding the index from the log", "cause", cause)
 		}
 		if isAny(cause, index.ErrDamaged, index.ErrUnreadable) {
@@ -181,7 +181,7 @@ func (s *Store) load(cause error, reached Mark) error {
 			return errors.Join(err, log.Close())
 		}
 	}
-	found.lost = found.lost || s.fallsShort(reached)
+	found.lost = found.lost || markOf(log) < reached
 	if s.id.Load() == nil {
 		s.openedAt = markOf(log)
 	}
@@ -191,12 +191,6 @@ func (s *Store) load(cause error, reached Mark) error {
 	}
 	s.misled = s.index.Err() != nil
 	return nil
-}
-
-// fallsShort reports whether the log, once replayed, has less than a mark says, or than it had before it was reopened.
-func (s *Store) fallsShort(reached Mark) bool {
-	earlier := s.marked.Load()
-	return markOf(s.log) < reached || earlier != nil && !s.log.Continues(earlier)
 }
 
 // mayPass reports whether the saved index could not be resumed only because the disk has failed some reads.
@@ -313,7 +307,7 @@ func (s *Store) rebuild(lost bool, reached Mark) (found findings, err error) {
 	if err := s.replayLast(); err != nil {
 		return found, err
 	}
-	lost = lost || s.fallsShort(reached)
+	lost = lost || markOf(s.log) < reached
 	salvaged, err := s.salvage(lost)
 	if err != nil {
 		return found, err

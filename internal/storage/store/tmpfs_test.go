@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -34,6 +35,8 @@ func onTmpfs(t *testing.T, size int, test func(dir string)) {
 		t.Skip("needs leave to make a mount namespace")
 	} else if err != nil {
 		t.Fatalf("%v\n%s", err, out)
+	} else if strings.Contains(string(out), "--- SKIP: "+t.Name()+" ") {
+		t.Skip("cannot mount") // or a marked test would seem to pass
 	}
 }
 

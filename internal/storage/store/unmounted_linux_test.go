@@ -7,10 +7,23 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store"
 )
 
 func TestAStoreWaitsForItsUnmountedDisk(t *testing.T) {
+	unmountAStore(t, func(bool) {})
+}
+
+func TestAStoreKeepsItsIDWhenItsDiskIsMountedAgain(t *testing.T) {
+	if knownbug.Open(t, "store-820", "the id's survival on the same disk") {
+		return
+	}
+	unmountAStore(t, func(keptID bool) { equal(t, "the id's survival on the same disk", keptID, true) })
+}
+
+// unmountAStore gives a running store the same disk again, calls back, and then gives it an empty one.
+func unmountAStore(t *testing.T, back func(keptID bool)) {
 	onTmpfs(t, 64<<20, func(dir string) {
 		for _, below := range []string{"", "peer/store"} {
 			disk, point := must(os.MkdirTemp(dir, "")), must(os.MkdirTemp(dir, ""))
@@ -39,7 +52,7 @@ func TestAStoreWaitsForItsUnmountedDisk(t *testing.T) {
 				check(r.Sync())
 			}
 			unmountAndMount(disk, "same")
-			equal(t, "the id", r.ID(), id)
+			back(r.ID() == id)
 			r.mustHave(kept)
 			unmountAndMount(must(os.MkdirTemp(dir, "")), "empty")
 			equal(t, "the id's survival on an empty disk", r.ID() == id, false)
@@ -49,8 +62,19 @@ func TestAStoreWaitsForItsUnmountedDisk(t *testing.T) {
 }
 
 // To a store, the files of a disk that has been mounted again are copies.
+func TestAStoreThatIsReplacedByAWholeCopyKeepsItsID(t *testing.T) {
+	if knownbug.Open(t, "store-820", "the id's survival in a whole copy") {
+		return
+	}
+	replaceAnOpenStore(t, "a whole copy")
+}
+
 func TestAStoreThatIsReplacedWhileOpenKeepsItsIDOnlyIfNothingIsMissing(t *testing.T) {
-	for _, by := range []string{"a whole copy", "a copy without a synced write", "a copy without a write that awaits its sync", "a longer store"} {
+	replaceAnOpenStore(t, "a copy without a synced write", "a copy without a write that awaits its sync", "a longer store", "a longer fork")
+}
+
+func replaceAnOpenStore(t *testing.T, replacements ...string) {
+	for _, by := range replacements {
 		w, r, other := newWorld(), onDisk(t, store.Options{}), onDisk(t, store.Options{})
 		id, kept, replacement := r.ID(), w.commit("kept", 1, 10), t.TempDir()
 		check(r.write(kept))
@@ -63,6 +87,13 @@ func TestAStoreThatIsReplacedWhileOpenKeepsItsIDOnlyIfNothingIsMissing(t *testin
 		}
 		for _, path := range source.segments() {
 			check(os.WriteFile(filepath.Join(replacement, filepath.Base(path)), must(os.ReadFile(path)), 0o600))
+		}
+		if by == "a longer fork" {
+			fork := &rig{t: t, dir: replacement}
+			fork.open()
+			check(fork.write(w.commit("more", 1, 5000)))
+			check(fork.Sync())
+			check(fork.Close())
 		}
 		if by != "a whole copy" {
 			check(r.write(w.commit("later", 1, 10)))
@@ -78,4 +109,63 @@ func TestAStoreThatIsReplacedWhileOpenKeepsItsIDOnlyIfNothingIsMissing(t *testin
 		r.reopen()
 		equal(t, "the id's survival of a restart in "+by, r.ID() == id, by == "a whole copy")
 	}
+}
+
+func TestAStoreFollowsItsLinkToAnotherDisk(t *testing.T) {
+	onTmpfs(t, 64<<20, func(dir string) {
+		point, link := must(os.MkdirTemp(dir, "")), filepath.Join(dir, "link")
+		mountNewDisk(point)
+		check(os.Symlink(point, link))
+		w, r := newWorld(), &rig{t: t, dir: link}
+		r.open()
+		check(os.Remove(link))
+		check(os.Symlink(must(os.MkdirTemp(dir, "")), link))
+		check(syscall.Unmount(point, syscall.MNT_DETACH))
+		check(r.Maintain(w.Now.Std()))
+		check(r.write(w.commit("later", 1, 10)))
+		check(r.Sync())
+		check(r.Close())
+	})
+}
+
+func mountNewDisk(point string) {
+	check(syscall.Mount(must(os.MkdirTemp(filepath.Dir(point), "")), point, "", syscall.MS_BIND, ""))
+}
+
+func TestAStoreThatIsOpenedWithoutItsDiskBeginsNoOther(t *testing.T) {
+	if knownbug.Open(t, "store-911", "a new store has begun") {
+		return
+	}
+	onTmpfs(t, 64<<20, func(dir string) {
+		r := &rig{t: t, dir: must(os.MkdirTemp(dir, ""))}
+		mountNewDisk(r.dir)
+		r.open()
+		reached := r.Mark()
+		check(r.Close())
+		check(syscall.Unmount(r.dir, syscall.MNT_DETACH))
+		if s, err := store.Open(r.dir, store.Options{Reached: reached}); err == nil {
+			defer s.Close()
+		}
+		if len(r.segments()) > 0 {
+			t.Error("a new store has begun in the bare mount point")
+		}
+	})
+}
+
+func TestAStoreWaitsForADiskThatLayOverAnother(t *testing.T) {
+	if knownbug.Open(t, "store-912", "a new store has begun") {
+		return
+	}
+	onTmpfs(t, 64<<20, func(dir string) {
+		r := &rig{t: t, dir: must(os.MkdirTemp(dir, ""))}
+		mountNewDisk(r.dir)
+		mountNewDisk(r.dir)
+		r.open()
+		defer r.Close()
+		check(syscall.Unmount(r.dir, syscall.MNT_DETACH))
+		_ = r.Maintain(newWorld().Now.Std())
+		if len(r.segments()) > 0 {
+			t.Error("a new store has begun on the disk beneath")
+		}
+	})
 }

@@ -24,15 +24,3 @@ func (l *Log) Inspect() (intact bool) {
 	}
 	return true
 }
-
-// Continues reports whether a log that has been replayed reaches as far in every segment as an earlier one did.
-// That includes what was not yet synced, since whoever wrote it may be about to call Sync on this log.
-func (l *Log) Continues(earlier *Log) bool {
-	written := earlier.End() // a seal after it may be missing
-	return !slices.ContainsFunc(earlier.Segments(), func(end Position) bool {
-		if end.Segment == written.Segment {
-			end = written
-		}
-		return !l.Reaches(end)
-	})
-}
