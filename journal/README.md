@@ -69,6 +69,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-804](bugs/writes-804.md): A write that had its votes before a `revoke` can be saved after it
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
 - [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
+- [store-850](bugs/store-850.md): A collection can pass its limit in one cohort by up to 4 MiB
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
@@ -300,7 +301,6 @@ These were fixed after `df229703`:
 - [reads-623](bugs/reads-623.md): An early backup of a home could not read its collection while the stewards were down
 - [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory
 - [archive-851](bugs/archive-851.md): A full gateway did not shed slow readers of long lists, or any over TLS
-- [store-850](bugs/store-850.md): A collection could pass its limit in one cohort by up to 4 MiB
 - [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
 - [outside-605](bugs/outside-605.md): A copy of `up`'s folder started beside an older or suspended original
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another

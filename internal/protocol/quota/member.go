@@ -24,7 +24,7 @@ const (
 	leeway = 64 * proof.MaxBlockBytes
 
 	// grain is how far a collection must grow before a writer can have a seat weighed
-	// again, and so how far short of its limit it can be refused. It keeps small writes from causing much reading.
+	// again, and so how far it can overshoot. It keeps small writes from causing much reading.
 	grain = 4 * proof.MaxBlockBytes
 )
 
@@ -95,18 +95,17 @@ func (tr *Tracker) room(s *store.Store, seat proof.Prefix, collection proof.Key,
 	if over, err := tr.outweighs(s, seat, collection, limit-size); err != nil || !over {
 		return err
 	}
-	return fmt.Errorf("%w: only %s of it may lie in one cohort, and this block's cohort has about that much; prune old revisions, or use another name",
+	return fmt.Errorf("%w: only %s of it may lie in one cohort, and this block's cohort has that much; prune old revisions, or use another name",
 		wire.ErrQuota, humanize.Bytes(uint64(limit)))
 }
 
 // outweighs reports whether a collection has over so many bytes in a seat. It weighs the
 // seat again only if the collection has grown, in the whole store, by enough to make it so.
-// Growth of under a grain is taken to lie in this seat until the next weighing.
 func (tr *Tracker) outweighs(s *store.Store, seat proof.Prefix, collection proof.Key, bytes int64) (bool, error) {
 	judge := func() (over, sure bool) {
 		w := tr.last(seat)
 		weight, grown := w.weights[collection], s.CollectionWeight(collection)-w.held[collection]
-		return weight+max(grown, 0) > bytes, weight > bytes || weight+grown <= bytes || grown < grain
+		return weight > bytes, weight > bytes || weight+grown <= bytes || grown < grain
 	}
 	if over, sure := judge(); sure {
 		return over, nil

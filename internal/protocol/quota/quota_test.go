@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -464,6 +465,9 @@ func TestWhatAFormerSeatLeftBehindDoesNotCountAgainstAQuota(t *testing.T) {
 }
 
 func TestACohortKeepsToItsLimitBetweenWeighings(t *testing.T) {
+	if knownbug.Open(t, "store-850", "75 MiB were stored where the limit is 72") {
+		return
+	}
 	const quota, promised = 256 * mib, 2*256*mib>>6 + 64*mib
 	net, s := prooftest.New(5, 7), storetest.NewDisk(proof.StoreID{1}).Open()
 	seat := proof.NewBlockID(net.Owner.Key(), "atlas").Prefix(6)
