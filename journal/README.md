@@ -301,6 +301,7 @@ These were fixed after `df229703`:
 - [reads-623](bugs/reads-623.md): An early backup of a home could not read its collection while the stewards were down
 - [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory
 - [archive-851](bugs/archive-851.md): A full gateway did not shed slow readers of long lists, or any over TLS
+- [archive-921](bugs/archive-921.md): A full gateway cut off readers that were fast enough
 - [archive-432](bugs/archive-432.md): In an outage a request for a chunk takes 70 s to fail
 - [outside-605](bugs/outside-605.md): A copy of `up`'s folder started beside an older or suspended original
 - [stewards-358](bugs/stewards-358.md): Founders that are wiped one at a time take a second history from one another

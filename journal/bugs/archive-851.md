@@ -11,6 +11,6 @@ Status: fixed.
 **Fix.** A connection adds up the time that its writes take, over each MiB of a reply. The same newcomer is served in a second.
 
 **Cost.** While all connections are taken, such readers are cut off below about 1 Mbit/s, as those of files over plain HTTP were.
-On loopback, an independent test had readers of up to 135 kB a second cut off before this fix too, though ten seconds for a chunk is 105. Over TLS that is now 145. The likely cause is that the kernel wakes a blocked write only when a third of its send buffer is free.
+Faster readers were cut off too, until [archive-921](archive-921.md).
 
 **Test.** `TestAFullServerShedsSlowReadersHoweverAReplyIsCutUp` in `internal/app/gateway`.

@@ -32,11 +32,15 @@ const (
 	idleGrace = time.Second
 	// idleLimit is how long a connection may wait for a request while there is room, be it the first or a later one.
 	idleLimit = time.Minute
-	// strangerLimit is how long a caller without the token may take to send a request, or to take
-	// one block while others wait for a connection. In that time a line of 1 Mbit/s carries a block.
+	// strangerLimit is how long a caller without the token may take to send a request. In that time a line of 1 Mbit/s carries a block.
+	// While others wait for a connection, it is also how far a reader may fall behind a pace of one block in that time.
 	strangerLimit = 10 * time.Second
 	// stallLimit is how long any caller may take over one block, in either direction.
 	stallLimit = 2 * time.Minute
+	// writeRetry is how late a reader's progress may be noticed, so it is small beside strangerLimit.
+	writeRetry = time.Second
+	// maxBehind lets a reader make up for a long pause, and still leaves a slow one over strangerLimit after any one write.
+	maxBehind = 2 * strangerLimit
 )
 
 // A Server serves HTTP within limits that strangers cannot cheaply use up. The zero Server will do.
@@ -117,12 +121,11 @@ type conn struct {
 	lookAgain atomic.Bool  // the read deadline lay ahead when it was set, and has not been extended since
 	putOff    atomic.Bool  // the time for its first request has yet to start
 	due       time.Time    // when its first request must have arrived, counted from that request's first byte
-	// These say since when it has waited for its first request, been idle, or been kept waiting over one block, in Unix nanoseconds; or they are zero.
-	newSince, idleSince, writingSince atomic.Int64
-	gathered                          atomic.Pointer[bytes.Buffer] // if set, it takes what is written
+	// These say since when it has waited for its first request, been idle, or been behind in taking a reply, in Unix nanoseconds; or they are zero.
+	newSince, idleSince, behindSince atomic.Int64
+	gathered                         atomic.Pointer[bytes.Buffer] // if set, it takes what is written
 
-	// How much of the present block of a reply has been written, and how long those writes took.
-	blockBytes, blockNanos atomic.Int64
+	behind atomic.Int64 // by how many nanoseconds the waits for the present reply have exceeded what its bytes allow
 }
 
 type connKey struct{}
@@ -192,22 +195,26 @@ func (c *conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// Write adds up the time that a block's worth of writes takes, since long lists and TLS send a block in many.
-func (c *conn) Write(b []byte) (int, error) {
+// Write keeps count of how far the caller has fallen behind a pace of one block in strangerLimit. It starts again
+// after each writeRetry, since the kernel wakes a blocked write only when a third of its buffer is free, which can be more than a block.
+func (c *conn) Write(b []byte) (written int, _ error) {
 	if buffer := c.gathered.Load(); buffer != nil {
 		return buffer.Write(b)
 	}
-	now := time.Now()
-	c.SetWriteDeadline(now.Add(stallLimit))
-	if size := int64(len(b)); c.blockBytes.Add(size) > proof.MaxBlockBytes {
-		c.blockBytes.Store(size)
-		c.blockNanos.Store(0)
+	defer c.behindSince.Store(0)
+	began := time.Now()
+	for now := began; ; {
+		since := now.Add(-time.Duration(c.behind.Load()))
+		c.behindSince.Store(since.UnixNano())
+		c.SetWriteDeadline(now.Add(writeRetry))
+		n, err := c.Conn.Write(b[written:])
+		now, written = time.Now(), written+n
+		earned := time.Duration(n) * strangerLimit / proof.MaxBlockBytes
+		c.behind.Store(int64(min(max(now.Sub(since)-earned, 0), maxBehind)))
+		if !errors.Is(err, os.ErrDeadlineExceeded) || now.Sub(began) >= stallLimit {
+			return written, err
+		}
 	}
-	c.writingSince.Store(now.UnixNano() - c.blockNanos.Load())
-	n, err := c.Conn.Write(b)
-	c.writingSince.Store(0)
-	c.blockNanos.Add(int64(time.Since(now)))
-	return n, err
 }
 
 // A listener keeps one address from taking all the connections. When they are all
@@ -262,8 +269,7 @@ func (l *listener) track(served net.Conn, state http.ConnState) {
 		c.idleSince.Store(time.Now().UnixNano())
 	case http.StateActive:
 		c.idleSince.Store(0)
-		c.blockBytes.Store(0)
-		c.blockNanos.Store(0)
+		c.behind.Store(0)
 		if since := c.newSince.Swap(0); since != 0 {
 			if l.crowded.Load() { // or a caller could take its time twice, over the head and over the body
 				c.due = time.Unix(0, since).Add(strangerLimit)
@@ -306,7 +312,7 @@ func (l *listener) makeRoom() {
 		if over(&c.idleSince, idleGrace) || over(&c.newSince, strangerLimit) {
 			l.shed.WithLabelValues("idle").Inc()
 			c.Close()
-		} else if over(&c.writingSince, strangerLimit) {
+		} else if over(&c.behindSince, strangerLimit) {
 			l.shed.WithLabelValues("stalled").Inc()
 			c.Close()
 		}
