@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 )
 
 func TestATreeThatIsPartlyUnmountedDoesNotReplaceItsFolder(t *testing.T) {
@@ -195,4 +196,28 @@ func TestARecordOfMountsThatCannotBeSavedStopsOnlyANewRevision(t *testing.T) {
 	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{}); !errors.Is(err, client.ErrForbidden) || len(m.revisions["tree"]) != 1 {
 		t.Errorf("a changed tree gives %v, and %d revisions", err, len(m.revisions["tree"]))
 	}
+}
+
+func TestAMountPointWithAMarkerIsKnownWhereNoRecordTells(t *testing.T) {
+	if knownbug.Open(t, "archive-920", "(?s)no record, the tree is saved.*bind mount, the tree is saved") {
+		return
+	}
+	a, _ := newArchive()
+	bare := treeOf(t, "notes", "disk/NOT_MOUNTED")
+	time.Sleep(coarseTimeStep + 100*time.Millisecond) // a marker is older than the revisions, and nothing can set a ctime back
+	dir, unmount := treeWithDisk(t)
+	refused := func(name string) {
+		if _, err := a.Add(t.Context(), bare, name, AddOptions{}); !errors.Is(err, ErrWouldReplace) {
+			t.Errorf("with %s, the tree is saved without the disk's files: %v", name, err)
+		}
+	}
+	f, _ := add(t, a, dir, "no record")
+	check(t, a.clearMounts(t.Context(), &f.Manifest)) // as an earlier release leaves it
+	unmount()
+	refused("no record")
+
+	pretendMounted(t, dir+"/disk")
+	add(t, a, dir, "a bind mount")
+	pretendMounted(t, bare+"/disk")
+	refused("a bind mount")
 }

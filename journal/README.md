@@ -65,6 +65,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
+- [archive-920](bugs/archive-920.md): `add` misses an unmounted disk behind a marker file if no record tells of it
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
 - [writes-804](bugs/writes-804.md): A write that had its votes before a `revoke` can be saved after it
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`

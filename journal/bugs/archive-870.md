@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The guess takes only empty folders again, and the [record of mounts](../mounts.md) does the rest.
 
-**Cost.** A mount point that holds a marker is missed if the last revision has no record, or if it is still a bind mount.
+**Cost.** A mount point that holds a marker [is missed](archive-920.md) if the last revision has no record, or if it is still a bind mount.
 
 **Test.** `TestAnOldFolderWithOtherFilesIsNotTakenForAMountPoint` in `archive`. `TestAMountPointWithAMarkerInItIsKnownToo` had no mount in it, and so demanded this very refusal. Its first tree now has one.
