@@ -1,6 +1,6 @@
 # writes-804: A write that had its votes before a `revoke` can be saved after it
 
-Status: open. No fix was built, since one would lose saved revisions.
+Status: open. One fix was built and taken out. Another may work, and has not been tried.
 
 **Found by.** An independent test of the clients, on the real programs.
 
@@ -14,8 +14,19 @@ Status: open. No fix was built, since one would lose saved revisions.
 - *Members keep the proof, and do not acknowledge it.* Reads return the highest proof, so the bytes would still be the newest. Only the writer's exit code would change.
 - *The writer asks for a permit again before it publishes.* It can sleep right after that. And t members have the proposal pending, so the next conditional write finishes it anyway: it cannot rule out that the proof has been shown to a reader.
 
+**A second look** found two holes in that argument, which shows only that these three fail.
+
+The first is that members could refuse such a proof from clients alone, and still take it in repair. That turns away no last copy, and it was built: a member refused a `Publish` of a proof that was new to it, if its writer was forbidden. The marked test passed, and the change was taken out for these reasons:
+
+- Readers send `Publish` too, and a member cannot tell one from the writer. A proof that had reached one member before the revocation was read as fresh, could not be written back, and was missing from the next strict read. That is a wrong answer.
+- So do conditional writes, before they report a conflict. Over a revision that five members had saved before the revocation, with two of the five down, such a write was refused.
+- The late bytes still became the newest at the owner's next conditional write, which finished the pending proposal.
+
+The second is that `revoke` need not prevent the write. It could settle it before it exits: once t members of every cohort refuse the key, list the key's pending proposals, and finish each that may have been proven, as a conditional write does. A proof that was held back would then lie beneath a saved revision, and nothing would be lost.
+This was not built, since it is a new protocol of about the size of a handover's. `ListPending` lists every collection, and gives only each block's highest proposal whole. So an owner would page through all that is pending in every cohort, liars' pages included, or need a new request and a new [level](../../docs/upgrading.md). `revoke` would also have to fail wherever a proposal is [in doubt](writes-5.md) or the quota has no room to finish it.
+
 The comment on `Revoke` now says what it ensures. Writing the block again puts a higher revision above the late one.
 
 **Cost.** None.
 
-**Test.** `TestAWriteThatWasProvenBeforeItsRevocationIsNotSavedAfterIt` in `internal/protocol/quorum`, which is marked as expected to fail.
+**Test.** `TestAWriteThatWasProvenBeforeItsRevocationIsNotSavedAfterIt` in `internal/protocol/quorum`, which is marked as expected to fail. `TestAFreshReadOfARevokedWritersRevisionIsNotTakenBack` and `TestAWriteThatWasSavedBeforeItsRevocationCanBeBuiltOn` pass, and fail with the fix that was taken out.

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -156,5 +157,50 @@ func TestAForgeryDoesNotMakeAWriteGiveUpOnFarMembers(t *testing.T) {
 		if found, err := c.writeOn(t, first, "second edition"); err != nil {
 			t.Errorf("at a distance of %v, the block has %q; %v", far, found, err)
 		}
+	}
+}
+
+// publishThenRevoke has all vote for a guest's write, and gets its proof to some members before they learn of the revocation.
+func (c *liveCohort) publishThenRevoke(t *testing.T, seats ...int) proof.Verified {
+	first := c.save(t, "atlas", []byte("first edition"))
+	guests := c.byGuest(first.Revision().Seq+1, "the guest's edition")
+	c.plant(t, guests, 0, 1, 2, 3, 4, 5, 6)
+	proven, err := c.net.Verifier().Verify(c.Prove(&guests.Proposal), c.net.Now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, seat := range seats {
+		if reply := c.handle(seat, proof.Key{}, &wire.Publish{Copy: wire.Copy{Proof: *proven.Proof()}}); !rpc.Is[*wire.Ack](reply) {
+			t.Fatalf("seat %d did not acknowledge: %v", seat, reply)
+		}
+	}
+	c.revoke()
+	return proven
+}
+
+// The two members that missed the write must take its proof from the owner, since two that have it are down.
+func TestAWriteThatWasSavedBeforeItsRevocationCanBeBuiltOn(t *testing.T) {
+	c := newLiveCohort(t)
+	saved := c.publishThenRevoke(t, 0, 1, 2, 3, 4)
+	c.silence(0, 1)
+	w := c.write("atlas", []byte("new"))
+	w.Change.Conditional = true
+	if _, err := c.client().Write(c.link(), w); !errors.Is(err, quorum.ErrConflict) {
+		t.Errorf("a write on condition of absence gives %v", err)
+	}
+	if found, err := c.writeOn(t, saved, "third edition"); err != nil || found != "third edition" {
+		t.Errorf("the block has %q; %v", found, err)
+	}
+}
+
+func TestAFreshReadOfARevokedWritersRevisionIsNotTakenBack(t *testing.T) {
+	c := newLiveCohort(t)
+	proven := c.publishThenRevoke(t, 0)
+	for _, when := range []string{"with its first holder", "without it"} {
+		reading, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas"), Strict: true})
+		if err != nil || reading.Ref() != proven.Ref() {
+			t.Fatalf("%s, a strict read gives %q; %v", when, reading.Bytes, err)
+		}
+		c.silence(0)
 	}
 }
