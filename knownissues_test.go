@@ -73,9 +73,6 @@ func TestEveryPromiseIsListedWithTestsThatExist(t *testing.T) {
 	checkPromises(t, "N", 69, declared)
 }
 
-// untested has the only promises that may name no test.
-var untested = map[string]bool{"N2": true, "N9": true, "N11": true}
-
 // checkPromises checks the rows whose numbers follow one letter.
 func checkPromises(t *testing.T, letter string, want int, declared map[string]bool) {
 	promiseRow := regexp.MustCompile(`(?m)^\| ` + letter + `(\d+[a-z]?) \|.*\| (.+) \|$`)
@@ -89,9 +86,6 @@ func checkPromises(t *testing.T, letter string, want int, declared map[string]bo
 			if number++; row[1] != strconv.Itoa(number) {
 				t.Errorf("row %d is %s%s", number, letter, row[1])
 			}
-		}
-		if row[2] == "none yet" && untested[letter+row[1]] {
-			continue
 		}
 		for name := range strings.SplitSeq(row[2], ", ") {
 			if !declared[strings.Trim(name, "`")] {

@@ -246,6 +246,9 @@ func TestConditionalWritesAreRefusedAcrossAGapUntilItHeals(t *testing.T) {
 	if _, err := writer.Put(n.within(5*time.Second), "folio", nil, client.PutOptions{IfAbsent: true}); !errors.Is(err, client.ErrRefused) || !errors.Is(err, client.ErrGap) {
 		t.Errorf("creating a block from before the gap gives %v", err)
 	}
+	if page, err := writer.List(patient, client.ListOptions{Prefix: "unused"}); err != nil || !page.Caveat.Gap {
+		t.Errorf("listing an unused prefix gives %+v, %v", page, err)
+	}
 	n.each(sleepers, (*testbed.Node).Resume)
 	n.read(other.Proof, client.GetOptions{Strict: true})
 	n.Eventually("the conditional write is saved", func() bool { return amend() == nil })

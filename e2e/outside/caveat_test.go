@@ -59,3 +59,33 @@ func TestAnAnswerWithACaveatIsDeliveredButIsNoSuccess(t *testing.T) {
 		t.Errorf("a read of a named revision gives %v", r)
 	}
 }
+
+func TestAnEmptyListInJSONIsRefusedUnlessItIsConfirmed(t *testing.T) {
+	slow.Test(t)
+	n := startNetwork(t, 7)
+	saved := script{t, n, n.Home}.put("letter", "fair copy")
+	n.whole("letter")
+	lists := [][]string{
+		{"ls", "--json"},
+		{"ls", "--json", "--allow-unconfirmed"},
+		{"ls", "--json", "--blocks", "--prefix", "unused"},
+		{"ls", "--json", "--blocks", "--prefix", "unused", "--allow-unconfirmed"},
+		{"prune", "letter", "--keep-from", saved, "--dry-run", "--json"},
+	}
+	for _, args := range lists {
+		eventually(t, strings.Join(args, " ")+" gives an empty list", func() error {
+			if r := lanternpost(n.Home, nil, args...); r.code != done || r.caveat || strings.TrimSpace(r.stdout) != "[]" {
+				return errors.New(r.String())
+			}
+			return nil
+		})
+	}
+	n.signal(syscall.SIGSTOP, n.withRole("steward")...) // so that no gap is opened
+	defer n.signal(syscall.SIGCONT, n.withRole("steward")...)
+	n.kill(n.withRole("peer")[:3]...)
+	for _, args := range lists {
+		if r := lanternpost(n.Home, nil, args...); r.code != refused || strings.Contains(r.stdout, "[") {
+			t.Errorf("%q with four members of seven gives %v", args, r)
+		}
+	}
+}

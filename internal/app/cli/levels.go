@@ -39,9 +39,14 @@ func (cmd *raiseLevelCommand) Run(ctx context.Context, g *globals) error {
 // checkRaise objects to a raise that would leave the council or a cohort without a quorum.
 func checkRaise(link rpc.Link, v *proof.Verifier, motion *record.Motion) error {
 	levels, err := survey.Surveyor{Verifier: v}.Levels(link)
-	switch {
-	case err != nil:
+	if err != nil {
 		return fromStewards(err)
+	}
+	return objectionTo(motion, levels)
+}
+
+func objectionTo(motion *record.Motion, levels survey.Levels) error {
+	switch {
 	case motion.Level != levels.Level+1: // the ledger refuses that, and says why
 	case motion.Level == levels.Next && motion.Through > levels.From: // to put a raise off is the remedy for an obstacle
 	case !levels.Raisable:

@@ -28,7 +28,7 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 	case cmd.Blocks && (cmd.Name != "" || !cmd.Revision.IsZero()):
 		return badInput("--blocks takes no name and no --revision; choose blocks with --prefix")
 	case cmd.Blocks:
-		return g.connect(func(c *client.Client) error { return cmd.listBlocks(ctx, g, c) })
+		return g.connect(func(c *client.Client) error { return cmd.listBlocks(ctx, g, c, os.Stdout) })
 	case cmd.Prefix != "":
 		return badInput("--prefix needs --blocks")
 	}

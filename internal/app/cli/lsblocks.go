@@ -5,7 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
+	"io"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
@@ -25,9 +25,14 @@ type listedBlock struct {
 	Unanchored  bool           `json:"unanchored,omitempty"`
 }
 
+// A lister is a [client.Client].
+type lister interface {
+	List(context.Context, client.ListOptions) (*client.Listing, error)
+}
+
 // listBlocks prints each page as it comes. In JSON it leaves the list open if it fails part of the way, so that it cannot pass for whole.
-func (cmd *lsCommand) listBlocks(ctx context.Context, g *globals, c *client.Client) error {
-	out := bufio.NewWriter(os.Stdout)
+func (cmd *lsCommand) listBlocks(ctx context.Context, g *globals, c lister, to io.Writer) error {
+	out := bufio.NewWriter(to)
 	defer out.Flush()
 	var caveat client.Caveat
 	var mayLack bool      // some block is left out for a tombstone that is in doubt

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // raise has the stewards take the network to the next level.
@@ -88,5 +90,55 @@ func TestAProgramCountsTheVotesForALevelThatItLacksAndStopsBeforeIt(t *testing.T
 	n.Begin(n.now) // as a newer program does, whose checkpoint may reach this one
 	if _, err := Restore(n.g, append(n.Snapshot(), "a new section"...)); !errors.Is(err, record.ErrTooOld) {
 		t.Errorf("a snapshot of the next level gets %v", err)
+	}
+}
+
+// raiseFrom has a quorum vote for level 6 from an epoch.
+func (n *network) raiseFrom(from proof.Term) error {
+	for _, steward := range n.stewards[:3] {
+		if err := n.try(n.sign(steward, &record.Vote{Motion: record.Motion{Action: record.RaiseLevel, Level: record.Level6, Through: from}})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// issueUpTo has epochs issued until that one is the newest.
+func (n *network) issueUpTo(epoch proof.Term) {
+	for n.Status().Epoch < epoch {
+		n.send(n.stewards[0], &record.Stamps{})
+		n.run(0)
+	}
+}
+
+func TestAnotherVoteNamesAnotherEpochForARaise(t *testing.T) {
+	n := newNetwork(t, 7, atLevel(record.Level5))
+	start := n.Status().Epoch
+	for _, step := range []struct{ at, from proof.Term }{{0, 5}, {3, 20}, {7, 12}} { // it is put off, and then brought forward
+		n.issueUpTo(start + step.at)
+		if err := n.raiseFrom(start + step.from); err != nil {
+			t.Fatalf("at epoch %d, a vote for epoch %d gives %v", n.Status().Epoch, start+step.from, err)
+		}
+		if n.reopen(); n.Levels() != (record.Levels{Now: record.Level5, Next: record.Level6, From: start + step.from}) {
+			t.Fatalf("after a vote for epoch %d the levels are %+v", start+step.from, n.Levels())
+		}
+	}
+	if n.issueUpTo(start + 12); n.Levels() != (record.Levels{Now: record.Level6, From: start + 12}) {
+		t.Errorf("at epoch %d the levels are %+v", start+12, n.Levels())
+	}
+}
+
+func TestARaiseCanBePutOffInTheEpochBeforeTheNamedOne(t *testing.T) {
+	if knownbug.Open(t, "stewards-980", "at level 6 already") {
+		return
+	}
+	n := newNetwork(t, 7, atLevel(record.Level5))
+	from := n.Status().Epoch + 5
+	if err := n.raiseFrom(from); err != nil {
+		t.Fatal(err)
+	}
+	n.issueUpTo(from - 1)
+	if err := n.raiseFrom(from + 10); err != nil && n.Status().Epoch < from {
+		t.Errorf("at epoch %d, a vote to put off the raise from epoch %d gives: %v", n.Status().Epoch, from, err)
 	}
 }
