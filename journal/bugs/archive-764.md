@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** `wget -c` asks for what follows the end of its copy, and says nothing else about that copy.
 
-**Fix.** None was tried. To refuse that request fails every repeated `wget -r -c`, as in archive-434. The documented command has no `-c`.
+**Fix.** None was tried. To refuse that request fails every repeated `wget -r -c`, as in archive-434. To pad a listing by its hash would only make the miss rarer. The documented command has no `-c`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** Probably the collector's headroom, which is at least 40% of the live heap, and each connection's own buffers. A chunk of 1 MiB leaves no room in the bound for either. The heap was not profiled.
 
-**Fix.** None was tried. Readers of the same chunk could share one copy, but that would not help readers of different ones.
+**Fix.** None was tried. Readers of the same chunk could share one copy, but that would not help readers of different ones. Less headroom would make the marked test pass, but 1,024 whole chunks fill the bound by themselves, and every busy gateway would collect more often.
 
 **Cost.** None.
 
