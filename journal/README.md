@@ -60,8 +60,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
 - [store-820](bugs/store-820.md): A disk that was mounted again cost its store the id, and a new store began in the bare mount point
-- [store-911](bugs/store-911.md): A peer that is started without its disk begins a new store
-- [store-912](bugs/store-912.md): A peer does not wait for a disk that lay over another mount
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
@@ -313,6 +311,8 @@ These were fixed after `df229703`:
 - [store-487](bugs/store-487.md): `leave` did not end on a store that cannot write
 - [store-880](bugs/store-880.md): On a read-only home, `leave` gave wrong advice when it failed
 - [store-881](bugs/store-881.md): A peer that had left exited with 1 if its stdout was on the failing disk
+- [store-911](bugs/store-911.md): A peer that is started without its disk begins a new store
+- [store-912](bugs/store-912.md): A peer does not wait for a disk that lay over another mount
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside
 - [archive-640](bugs/archive-640.md): `restore` replaced a home's own files

@@ -1,6 +1,6 @@
 # store-911: A peer that is started without its disk begins a new store
 
-Status: open.
+Status: fixed.
 
 **Found by.** It is what the wait of [store-820](store-820.md) had left.
 
@@ -8,8 +8,10 @@ Status: open.
 
 **Cause.** Only a running store remembers its mount points. At a start, a bare one looks like a disk that was replaced.
 
-**Fix.** None has been built. The mount points would have to be saved off that disk, and an operator would need a way to give a disk up, which is now a restart.
+**Fix.** A store that has a disk to itself notes its mount points beside its folder, in `store.disks`. It does not open while its folder has no log and one of those points has no disk. The operator gives the disk up by mounting another, or by deleting that file or the folder. A store that shares its home's disk has no note, since without that disk there is no key.
 
-**Cost.** None.
+The mark alone cannot decide, since a store that was emptied in place must start (P51).
 
-**Test.** `TestAStoreThatIsOpenedWithoutItsDiskBeginsNoOther` in `internal/storage/store`.
+**Cost.** A restart no longer gives a disk up. The note is first made when this release opens the store, and not if the home takes no writes. An old store that lies in the bare mount point is taken for a restored backup, and gets a new id.
+
+**Test.** `TestAStoreThatIsOpenedWithoutItsDiskBeginsNoOther` and `TestAStoreThatIsRefusedForItsDiskHasEachWayBack` in `internal/storage/store`.

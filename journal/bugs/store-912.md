@@ -1,6 +1,6 @@
 # store-912: A peer does not wait for a disk that lay over another mount
 
-Status: open.
+Status: fixed.
 
 **Found by.** It is what the wait of [store-820](store-820.md) had left.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** The check asks only whether some disk is mounted at the point.
 
-**Fix.** None has been built. The disk beneath would have to be told from a new one that an operator has mounted in its place.
+**Fix.** A mount point also remembers the mounts that lay beneath the disk, each by its device and its folder there. It counts as bare while one of those is the visible one. The note of [store-911](store-911.md) has them too.
 
-**Cost.** None.
+**Cost.** It takes Linux 5.8 or later. Elsewhere the check is as it was, and so it is after a reboot that gives the disk beneath another device number.
 
-**Test.** `TestAStoreWaitsForADiskThatLayOverAnother` in `internal/storage/store`.
+**Test.** `TestAStoreWaitsForADiskThatLayOverAnother` and `TestAStoreGoesOnWithADiskThatWasMountedOverItself` in `internal/storage/store`.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -27,11 +28,31 @@ func IsPoint(dir string) bool {
 type Points []point
 
 // A point is a mount point, and the part of a path that led through it.
-type point struct{ dir, step string }
+type point struct {
+	dir, step string
+	beneath   string // the other mounts at dir that the disk lay over, one to a line
+}
+
+// hasDisk reports whether a disk is mounted at the point, other than those that lay beneath.
+func (p point) hasDisk() bool {
+	if !IsPoint(p.dir) {
+		return false
+	} else if p.beneath == "" {
+		return true
+	}
+	stack := stackAt(p.dir)
+	return len(stack) > 0 && !slices.Contains(strings.Split(p.beneath, "\n"), stack[0])
+}
+
+// hiddenAt returns what a point's beneath holds. A disk that is mounted over itself hides nothing.
+func hiddenAt(dir string) string {
+	stack := stackAt(dir)
+	return strings.Join(slices.DeleteFunc(slices.Clone(stack), func(mount string) bool { return mount == stack[0] }), "\n")
+}
 
 // isBare reports whether the disk is gone, unless a link has been changed so that the path leads elsewhere.
 func (p point) isBare() bool {
-	if IsPoint(p.dir) {
+	if p.hasDisk() {
 		return false
 	}
 	target, err := filepath.EvalSymlinks(p.step)
@@ -44,12 +65,16 @@ func Of(path string) (points Points) {
 	for _, step := range slices.Backward(lineage(path)) {
 		target, _ := filepath.EvalSymlinks(step) // empty if it does not exist
 		for _, dir := range lineage(target) {
-			if !slices.ContainsFunc(points, func(p point) bool { return p.dir == dir }) && IsPoint(dir) {
-				points = append(points, point{dir, step})
+			if !points.has(dir) && IsPoint(dir) {
+				points = append(points, point{dir, step, hiddenAt(dir)})
 			}
 		}
 	}
 	return points
+}
+
+func (points Points) has(dir string) bool {
+	return slices.ContainsFunc(points, func(p point) bool { return p.dir == dir })
 }
 
 // lineage returns an absolute path and the folders above it, but for the root.

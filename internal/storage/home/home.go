@@ -19,6 +19,7 @@
 // And a peer's:
 //
 //	store/          its blocks (package store)
+//	store.disks     where the store is mounted, if it has a disk to itself; the store keeps it
 //	store.id        which store that was, so that a replaced one is noticed
 //	store.mark      how far it had got, so that a rolled-back one is; store.mark.checked has the same with a checksum
 //	findings        what the peer has to report (package findings)

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/internal/storage/store"
 )
 
@@ -133,9 +135,6 @@ func mountNewDisk(point string) {
 }
 
 func TestAStoreThatIsOpenedWithoutItsDiskBeginsNoOther(t *testing.T) {
-	if knownbug.Open(t, "store-911", "a new store has begun") {
-		return
-	}
 	onTmpfs(t, 64<<20, func(dir string) {
 		r := &rig{t: t, dir: must(os.MkdirTemp(dir, ""))}
 		mountNewDisk(r.dir)
@@ -153,9 +152,6 @@ func TestAStoreThatIsOpenedWithoutItsDiskBeginsNoOther(t *testing.T) {
 }
 
 func TestAStoreWaitsForADiskThatLayOverAnother(t *testing.T) {
-	if knownbug.Open(t, "store-912", "a new store has begun") {
-		return
-	}
 	onTmpfs(t, 64<<20, func(dir string) {
 		r := &rig{t: t, dir: must(os.MkdirTemp(dir, ""))}
 		mountNewDisk(r.dir)
@@ -167,5 +163,66 @@ func TestAStoreWaitsForADiskThatLayOverAnother(t *testing.T) {
 		if len(r.segments()) > 0 {
 			t.Error("a new store has begun on the disk beneath")
 		}
+	})
+}
+
+func TestAStoreThatIsRefusedForItsDiskHasEachWayBack(t *testing.T) {
+	onTmpfs(t, 64<<20, func(dir string) {
+		for _, layout := range []string{"a mount point", "a link to one", "a mount over another"} {
+			for _, way := range []string{"the same disk", "another disk", "no note", "no folder"} {
+				home, disk := must(os.MkdirTemp(dir, "")), must(os.MkdirTemp(dir, ""))
+				r := &rig{t: t, dir: filepath.Join(home, "store")}
+				point := r.dir
+				if layout == "a link to one" {
+					point = filepath.Join(home, "a \"disk\" \xff")
+					check(os.Symlink(point, r.dir))
+				}
+				check(os.Mkdir(point, 0o700))
+				if layout == "a mount over another" {
+					mountNewDisk(point)
+				}
+				check(syscall.Mount(disk, point, "", syscall.MS_BIND, ""))
+				r.open()
+				id := r.ID()
+				check(r.Close())
+				check(syscall.Unmount(point, syscall.MNT_DETACH))
+				for range 2 {
+					if _, err := store.Open(r.dir, store.Options{}); !errors.Is(err, mounts.ErrUnmounted) {
+						t.Fatalf("%s without its disk: %v", layout, err)
+					}
+				}
+				switch way {
+				case "the same disk":
+					check(syscall.Mount(disk, point, "", syscall.MS_BIND, ""))
+				case "another disk":
+					mountNewDisk(point)
+				case "no note":
+					check(os.Remove(r.dir + ".disks"))
+				case "no folder":
+					check(os.Rename(home, home+".old"))
+					check(os.Mkdir(home, 0o700))
+					check(os.Rename(filepath.Join(home+".old", "store.disks"), r.dir+".disks"))
+				}
+				r.open()
+				equal(t, "the id's survival in "+layout+" with "+way, r.ID() == id, way == "the same disk")
+				check(r.Close())
+				for _, path := range r.segments() { // to empty a store in place is no unmount
+					check(os.Remove(path))
+				}
+				r.open()
+				check(r.Close())
+			}
+		}
+	})
+}
+
+func TestAStoreGoesOnWithADiskThatWasMountedOverItself(t *testing.T) {
+	onTmpfs(t, 64<<20, func(dir string) {
+		r := &rig{t: t, dir: must(os.MkdirTemp(dir, ""))}
+		mountNewDisk(r.dir)
+		check(syscall.Mount(r.dir, r.dir, "", syscall.MS_BIND, ""))
+		points := mounts.Of(r.dir)
+		check(syscall.Unmount(r.dir, syscall.MNT_DETACH))
+		check(points.Check())
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,10 +52,16 @@ func New(dir string) *Folder { return &Folder{dir: dir} }
 func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
 
 // Mount creates the folder if need be, and locks it until Close. It refuses that of a later release, and changes nothing in it.
-// It also refuses while a disk that the folder was on is unmounted, since that disk's return would hide whatever had been written.
+// It also refuses while a disk that the folder was on is unmounted, even since an earlier run, as that disk's return would hide whatever had been written.
 func (f *Folder) Mount() error {
 	if err := errors.Join(f.Close(), f.disks.Check()); err != nil {
 		return err
+	}
+	// A folder that has been deleted was no mount point, and one that has a log is judged by that.
+	if names, err := f.List(); err == nil && !slices.ContainsFunc(names, isSegment) {
+		if err := mounts.CheckNoted(f.dir); err != nil {
+			return err
+		}
 	}
 	f.disks = mounts.Of(f.dir)
 	if err := os.MkdirAll(f.dir, 0o700); err != nil {
@@ -72,9 +79,12 @@ func (f *Folder) Mount() error {
 		return fmt.Errorf("%w (%w)", ErrLocked, err)
 	}
 	f.lock = lock
+	_ = f.disks.Note(f.dir) // a home that takes no writes must not keep the store from serving
 	// A process that was killed may have created a file, and not synced its name.
 	return errors.Join(durable.SyncDir(f.dir), durable.SyncDir(filepath.Dir(filepath.Clean(f.dir))))
 }
+
+func isSegment(name string) bool { return filepath.Ext(name) == ".log" }
 
 func (f *Folder) refuseNewer() error {
 	names, err := f.List()

@@ -1,0 +1,58 @@
+package mounts
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lanternpost.org/lanternpost/internal/base/durable"
+)
+
+// A folder that has a disk to itself has a note beside it, and so off that disk, which outlasts a restart.
+
+const noteLine = "%q %q %q\n"
+
+func notePath(dir string) string {
+	dir, _ = filepath.Abs(dir) // as in Of
+	return dir + ".disks"
+}
+
+// Note saves those of a folder's mount points that the folder above it does not have. If there are none, it leaves no note.
+func (points Points) Note(dir string) error {
+	path := notePath(dir)
+	shared := Of(filepath.Dir(path))
+	var note []byte
+	for _, p := range points {
+		if !shared.has(p.dir) {
+			note = fmt.Appendf(note, noteLine, p.dir, p.step, p.beneath)
+		}
+	}
+	if old, _ := os.ReadFile(path); bytes.Equal(old, note) {
+		return nil
+	} else if note == nil {
+		return os.Remove(path)
+	}
+	return durable.WriteFile(path, note, 0o600)
+}
+
+// CheckNoted is [Points.Check] for those that were last noted for a folder. A note that cannot be read fails it too.
+func CheckNoted(dir string) error {
+	path := notePath(dir)
+	note, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	away := err != nil
+	for line := range bytes.Lines(note) {
+		var p point
+		_, err := fmt.Sscanf(string(line), noteLine, &p.dir, &p.step, &p.beneath)
+		away = away || err != nil || p.isBare()
+	}
+	if away {
+		return fmt.Errorf("%w; mount it again, or delete the file %s beside the folder to go on without it", ErrUnmounted, filepath.Base(path))
+	}
+	return nil
+}
