@@ -94,7 +94,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [transport-171](bugs/transport-171.md): A reader that begins with a flood, or is very slow, can be refused for some seconds
 - [transport-181](bugs/transport-181.md): When every line is full, caches add to the load, and more large reads are refused
 - [repair-400](bugs/repair-400.md): A member on a slow line does not catch up while its cohorts are busy
-- [repair-853](bugs/repair-853.md): Newcomers that fill their seats slowly report each other for omissions
 - [archive-852](bugs/archive-852.md): Stalled downloads of the largest chunks take a gateway past its bound on memory
 - [transport-61](bugs/transport-61.md): On busy home lines, repair now and then ends after the lab's deadline
 - [faults-3](bugs/faults-3.md): Reads on real lines take longer than 200 ms at p99
@@ -313,6 +312,7 @@ These were fixed after `df229703`:
 - [store-881](bugs/store-881.md): A peer that had left exited with 1 if its stdout was on the failing disk
 - [store-911](bugs/store-911.md): A peer that is started without its disk begins a new store
 - [store-912](bugs/store-912.md): A peer does not wait for a disk that lay over another mount
+- [repair-853](bugs/repair-853.md): Newcomers that fill their seats slowly report each other for omissions
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside
 - [archive-640](bugs/archive-640.md): `restore` replaced a home's own files

@@ -35,7 +35,9 @@ const (
 	witnessEvery = 4
 	// SlowestFill, in bytes a second, is what a member must manage while it fills its seats. It is half of 8 Mbit/s.
 	SlowestFill = 0.5e6
-	maxMet      = 1024
+	// fullPeerBytes is the most that others' word counts for, however many of them lie. It takes 15 hours at SlowestFill, as P5 allows.
+	fullPeerBytes = 26e9
+	maxMet        = 1024
 )
 
 type auditor struct {
@@ -176,9 +178,38 @@ func (r *Repairer) excuseLack(link rpc.Link, s *suspect, e store.Entry) time.Tim
 		return time.Time{} // it is not filling its seat
 	}
 	s.lackingSince = cmp.Or(s.lackingSince, r.cfg.Now())
-	// Peers hold about as much as each other, and it may be filling all of its seats.
-	fill := time.Duration(float64(r.cfg.Store.Usage().Bytes) / SlowestFill * float64(time.Second))
-	return s.lackingSince.Add(r.genesis.Timing.Handover.Std() + r.genesis.Timing.Reconcile.Std() + fill)
+	// Peers hold about as much as each other, and it may be filling all of its seats. But so may this peer.
+	own := uint64(r.cfg.Store.Usage().Bytes)
+	if until := s.lackingSince.Add(r.timeToFill(own)); until.After(r.cfg.Now()) {
+		return until
+	}
+	return s.lackingSince.Add(r.timeToFill(max(own, r.bytesOfOthers(link, s))))
+}
+
+// timeToFill returns how long a newcomer may take to get so many bytes.
+func (r *Repairer) timeToFill(bytes uint64) time.Duration {
+	return r.genesis.Timing.Handover.Std() + r.genesis.Timing.Reconcile.Std() + time.Duration(float64(bytes)/SlowestFill*float64(time.Second))
+}
+
+// bytesOfOthers returns the most that over f of a suspect's fellow members say that they hold, so some honest one holds as much.
+// It is zero if too few answer, or liars could put off a report by their silence.
+func (r *Repairer) bytesOfOthers(link rpc.Link, s *suspect) uint64 {
+	route := r.routeOf(&s.seat)
+	if route == nil {
+		return 0
+	}
+	others := slices.DeleteFunc(r.others(route), func(m proof.Contact) bool { return m.ID == s.member.ID })
+	var held []uint64
+	for a := range poll(rpc.Bound(link), others, new(wire.AskStatus), len(others), callTimeout) {
+		if status, err := rpc.As[*wire.Status](a); err == nil {
+			held = append(held, status.Bytes)
+		}
+	}
+	if f := r.genesis.Faults(); len(held) > f {
+		slices.Sort(held)
+		return min(held[len(held)-1-f], fullPeerBytes)
+	}
+	return 0
 }
 
 // crossExamine has a witness ask s for a revision, and reports false if that counts against s.

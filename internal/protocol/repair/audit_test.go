@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
@@ -476,9 +475,6 @@ func TestAnAuditorWithoutAnOpenTermDoesNotBlameAMemberThatItCannotDial(t *testin
 
 // Two newcomers are filling their seats. Neither has had the time that its cohort's bytes take at SlowestFill.
 func TestANewcomerGivesAnotherTheTimeToFillItsSeats(t *testing.T) {
-	if knownbug.Open(t, "repair-853", "a newcomer has reported the other too soon") {
-		return
-	}
 	const large = 60
 	w, peers := newWorld(t)
 	newcomers, veterans := peers[:2], peers[2:]
@@ -492,5 +488,32 @@ func TestANewcomerGivesAnotherTheTimeToFillItsSeats(t *testing.T) {
 	}
 	if list := found(findings.Omission, newcomers...); len(list) > 0 {
 		t.Errorf("a newcomer has reported the other too soon: %v", list)
+	}
+}
+
+// Besides the suspect, f members or all of them say that they hold a vast amount.
+func TestLiarsCannotWinEachOtherEndlessTimeToFillTheirSeats(t *testing.T) {
+	for liars, limit := range map[int]time.Duration{3: time.Hour, 6: 15 * time.Hour} {
+		w, peers := newWorld(t)
+		w.Genesis.Timing.Audit = proof.PublicTiming().Audit
+		w.fill("block", 20, 100, peers...)
+		peers[1].hollow()
+		for _, liar := range peers[1 : 1+liars] {
+			lie := liar.lie
+			liar.lie = func(request wire.Message) wire.Message {
+				if _, ok := request.(*wire.AskStatus); ok {
+					return &wire.Status{Bytes: 1 << 60}
+				} else if lie != nil {
+					return lie(request)
+				}
+				return nil
+			}
+		}
+		for end := w.now.Add(limit); w.now.Before(end); {
+			w.now = w.now.Add(must(peers[0].Audit(peers[0].link())))
+		}
+		if list := found(findings.Omission, peers[0]); len(list) != 1 || list[0].Peer != peers[1].id {
+			t.Errorf("omissions with %d liars: %v", liars, list)
+		}
 	}
 }
