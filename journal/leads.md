@@ -19,7 +19,7 @@ Independent tests and readings of the code had left suspicions that nobody had f
 | Damaged stamps and certificates are never reported. | Fixed as [store-383](bugs/store-383.md). |
 | Full peers retry certificates without end. | Read, and not run. [store-390](bugs/store-390.md) ended that for revisions from before certificates. Others are still retried, with a pause that doubles up to the period of reconciling. |
 | A merge may reopen a spent quota, as a split did. | [stewards-345](bugs/stewards-345.md) covers both, and its test has a merge. On real processes a quota stayed spent through 1,083 writes, as 24 and 20 peers fell to 8. But no cohorts merged in either run. |
-| A collection can pass its limit in a cohort by 4 MiB. | Repeated in a test. Open as [store-850](bugs/store-850.md). Writes that are checked at the same moment, or beside a prune in another seat, were not tried. |
+| A collection can pass its limit in a cohort by 4 MiB. | Repeated in a test. Fixed as [store-850](bugs/store-850.md). Writes that are checked at the same moment, or beside a prune in another seat, are open as [store-940](bugs/store-940.md). |
 | Slow readers of long lists are never shed. | Repeated in a test, and over TLS on real processes. Fixed as [archive-851](bugs/archive-851.md). |
 | 1,000 stalled downloads take more memory than P85 allows. | Repeats with the largest chunks: [archive-852](bugs/archive-852.md), open. |
 | P46a has never met a real forger that kept its voting keys. A steward's key has not been run twice on its own, nor a peer under a hard limit on memory. | Not tried. |

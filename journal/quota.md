@@ -69,7 +69,7 @@ On twelve real peers, a collection with a quota of 96 MiB that aimed its names w
 
 The background weighing alone would let a fast writer overshoot by a heartbeat's worth. Counting writes as they are allowed would not do either, since that
 check comes before the signature's, and a stranger could run the count up. So a member weighs the seat again when the collection
-has grown, anywhere in its store, by enough to have crossed the limit. An honest collection causes that about once in 64 MiB at most.
+has grown, anywhere in its store, by enough to have crossed the limit. An honest collection causes that about once in 64 MiB at most, and [more often near the limit](bugs/store-850.md).
 
 ## Checking before an add
 

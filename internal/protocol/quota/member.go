@@ -18,15 +18,9 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-const (
-	// leeway is what a collection may have in one cohort beyond twice its even share. Names that fall by chance
-	// never come near it. It is there for the history of a single block, which lies in one cohort.
-	leeway = 64 * proof.MaxBlockBytes
-
-	// grain is how far a collection must grow before a writer can have a seat weighed
-	// again, and so how far it can overshoot. It keeps small writes from causing much reading.
-	grain = 4 * proof.MaxBlockBytes
-)
+// leeway is what a collection may have in one cohort beyond twice its even share. Names that fall by chance
+// never come near it. It is there for the history of a single block, which lies in one cohort.
+const leeway = 64 * proof.MaxBlockBytes
 
 // cohortLimit returns how much of a quota may lie under one prefix. An owner
 // chooses its names, and without this could put the whole quota on n disks.
@@ -101,11 +95,12 @@ func (tr *Tracker) room(s *store.Store, seat proof.Prefix, collection proof.Key,
 
 // outweighs reports whether a collection has over so many bytes in a seat. It weighs the
 // seat again only if the collection has grown, in the whole store, by enough to make it so.
+// Asking alone, which anybody can do, therefore never has a seat weighed twice.
 func (tr *Tracker) outweighs(s *store.Store, seat proof.Prefix, collection proof.Key, bytes int64) (bool, error) {
 	judge := func() (over, sure bool) {
 		w := tr.last(seat)
 		weight, grown := w.weights[collection], s.CollectionWeight(collection)-w.held[collection]
-		return weight > bytes, weight > bytes || weight+grown <= bytes || grown < grain
+		return weight > bytes, weight > bytes || weight+grown <= bytes
 	}
 	if over, sure := judge(); sure {
 		return over, nil

@@ -158,7 +158,7 @@ func TestNamesAimedAtOneCohortCannotPutAWholeQuotaThere(t *testing.T) {
 	for err == nil {
 		err = write(true)
 	}
-	if limit := cohortLimit(quota, target); !errors.Is(err, wire.ErrQuota) || stored < limit || stored > limit+grain {
+	if limit := cohortLimit(quota, target); !errors.Is(err, wire.ErrQuota) || stored != limit {
 		t.Fatalf("%d MiB were stored where the limit is %d, and then: %v", stored/mib, limit/mib, err)
 	}
 	if err := write(false); err != nil {
@@ -465,9 +465,6 @@ func TestWhatAFormerSeatLeftBehindDoesNotCountAgainstAQuota(t *testing.T) {
 }
 
 func TestACohortKeepsToItsLimitBetweenWeighings(t *testing.T) {
-	if knownbug.Open(t, "store-850", "75 MiB were stored where the limit is 72") {
-		return
-	}
 	const quota, promised = 256 * mib, 2*256*mib>>6 + 64*mib
 	net, s := prooftest.New(5, 7), storetest.NewDisk(proof.StoreID{1}).Open()
 	seat := proof.NewBlockID(net.Owner.Key(), "atlas").Prefix(6)
@@ -488,6 +485,78 @@ func TestACohortKeepsToItsLimitBetweenWeighings(t *testing.T) {
 		}
 		if err := s.AddPending(p, data); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestSmallWritesFillACohortExactlyWhileOthersGrow(t *testing.T) {
+	const quota, room = 256 * mib, 25
+	net, s := prooftest.New(5, 7), storetest.NewDisk(proof.StoreID{1}).Open()
+	seat := proof.NewBlockID(net.Owner.Key(), "atlas").Prefix(6)
+	cohort, seq := net.Seat(proof.Prefix{}), uint64(0)
+	if seat.Contains(proof.NewBlockID(net.Owner.Key(), "elsewhere")) {
+		t.Fatal("both names are in one cohort")
+	}
+	var tracker Tracker
+	write := func(name string, weight int64) error {
+		seq++
+		data := make([]byte, weight-store.RecordBytes)
+		p := cohort.Propose(name, seq, data)
+		if err := tracker.Check(s, p.Block().Prefix(seat.Len), &p.Bid, &p.Change, quota, false); err != nil {
+			return err
+		}
+		return s.AddPending(p, data)
+	}
+	small := store.Weight(10)
+	for left := cohortLimit(quota, seat) - room*small; left > 0; left -= mib {
+		if err := write("atlas", min(left, mib)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range room + 1 {
+		if err := write("elsewhere", 100<<10); err != nil {
+			t.Fatal(err)
+		}
+		if err := write("atlas", small); (err == nil) != (i < room) {
+			t.Fatalf("with room for %d more: %v", room-i, err)
+		}
+	}
+}
+
+// A seat has room for one more block, and two come.
+func TestACohortKeepsToItsLimitWhateverElseIsUnderWay(t *testing.T) {
+	if knownbug.Open(t, "store-940", "both blocks were taken") {
+		return
+	}
+	const quota = 256 * mib
+	for _, how := range []string{"at the same moment", "after another seat has shrunk"} {
+		net, s := prooftest.New(5, 7), storetest.NewDisk(proof.StoreID{1}).Open()
+		seat := proof.NewBlockID(net.Owner.Key(), "atlas").Prefix(6)
+		cohort, data, seq := net.Seat(seat), make([]byte, mib-store.RecordBytes), uint64(0)
+		var tracker Tracker
+		propose := func(name string) *proof.Proposal {
+			seq++
+			return cohort.Propose(name, seq, data)
+		}
+		passes := func(p *proof.Proposal) bool { return tracker.Check(s, seat, &p.Bid, &p.Change, quota, false) == nil }
+		elsewhere := propose("elsewhere")
+		err := s.AddPending(elsewhere, data)
+		for range cohortLimit(quota, seat)/mib - 1 {
+			err = errors.Join(err, s.AddPending(propose("atlas"), data))
+		}
+		err = errors.Join(err, tracker.Update(s, []*wire.Route{{Charter: cohort.Charter}}))
+		first := propose("atlas")
+		if !passes(first) {
+			t.Fatal("a block that fits is refused")
+		}
+		if how == "after another seat has shrunk" {
+			err = errors.Join(err, s.Remove(elsewhere.Ref()), s.AddPending(first, data))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if passes(propose("atlas")) {
+			t.Errorf("both blocks were taken %s", how)
 		}
 	}
 }
