@@ -26,6 +26,8 @@ type diskTree struct {
 	// These are filled by measure.
 	unkept unkeptFinder
 	mounts []string // the stored paths of the folders that are mount points; that of the top is empty
+
+	unopened []string // the mounts that the upload has yet to open
 }
 
 func openTree(at string, exclude []string) (*diskTree, error) {
@@ -203,7 +205,7 @@ func headOf(file *os.File) []byte {
 }
 
 func refuseSecret(name, at string, head []byte) error {
-	if what := home.SecretIn(name, head); what != "" {
+	if what := home.SecretIn(head, name, at); what != "" {
 		return fmt.Errorf("%w: %q is %s, and what is added is public for good; move it away or exclude it", client.ErrBadInput, at, what)
 	}
 	return nil
@@ -212,7 +214,7 @@ func refuseSecret(name, at string, head []byte) error {
 func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) error {
 	mapped := new(mappings)
 	defer mapped.close()
-	return t.walk(func(in *os.Root, info fs.FileInfo, at string) (err error) {
+	return t.walkEveryDisk(func(in *os.Root, info fs.FileInfo, at string) (err error) {
 		e := Entry{Path: at, Perm: info.Mode().Perm(), Modified: info.ModTime()}
 		switch info.Mode().Type() {
 		case 0:

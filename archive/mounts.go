@@ -36,12 +36,27 @@ var isMountPoint = mounts.IsPoint
 // onDisk returns where a stored path is, in a tree that is no lone file.
 func (t *diskTree) onDisk(at string) string { return filepath.Join(t.root.Name(), at) }
 
-// checkStillMounted fails if a folder was a mount point when the tree was measured, and is none now.
+// checkStillMounted is called as a walk opens a folder. It fails if that was a mount point when the tree was measured, and is none now.
 func (t *diskTree) checkStillMounted(dir string) error {
 	if slices.Contains(t.mounts, dir) && !isMountPoint(t.onDisk(dir)) {
-		return fmt.Errorf("the disk at %s was unmounted while the tree was being read, so no revision was saved", t.onDisk(dir))
+		return t.errUnmounted(dir)
 	}
+	t.unopened = slices.DeleteFunc(t.unopened, func(at string) bool { return at == dir })
 	return nil
+}
+
+// walkEveryDisk is walk for a tree that has been measured. It also fails if a mount point of that time has gone.
+func (t *diskTree) walkEveryDisk(visit diskVisitor) error {
+	t.unopened = slices.Clone(t.mounts)
+	err := t.walk(visit)
+	if err == nil && len(t.unopened) > 0 {
+		return t.errUnmounted(t.unopened[0])
+	}
+	return err
+}
+
+func (t *diskTree) errUnmounted(dir string) error {
+	return fmt.Errorf("the disk at %s was unmounted while the tree was being read, so no revision was saved", t.onDisk(dir))
 }
 
 // mountRecord returns the path of each mount point, with a zero byte after it.

@@ -31,7 +31,7 @@ func (t *diskTree) compare(ctx context.Context, last *Folder) (shortfall, error)
 	defer cancel()
 	s := shortfall{below: make(map[pathKey]bool)}
 	var dir string // the entries of one folder come together
-	var has, lacks bool
+	var has, lacks, gone bool
 	endDir := func() {
 		if lacks && !has && dir != "" {
 			s.emptied = append(s.emptied, dir)
@@ -43,9 +43,9 @@ func (t *diskTree) compare(ctx context.Context, last *Folder) (shortfall, error)
 	err := last.Walk(ctx, func(e Entry) error {
 		if parent(e.Path) != dir {
 			endDir()
-			dir, has, lacks = parent(e.Path), false, false
+			dir, has, lacks, gone = parent(e.Path), false, false, t.behindLink(e.Path)
 		}
-		if _, err := os.Lstat(t.onDisk(e.Path)); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ENOTDIR) {
+		if _, err := os.Lstat(t.onDisk(e.Path)); !gone && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ENOTDIR) {
 			has = true
 		} else if !lacks {
 			lacks = !t.wouldExclude(e)
@@ -55,6 +55,16 @@ func (t *diskTree) compare(ctx context.Context, last *Folder) (shortfall, error)
 	has = has || err != nil // the rest of its entries are not known
 	endDir()
 	return s, err
+}
+
+// behindLink reports whether a folder above a path has become a link. Lstat would follow that, and the upload does not.
+func (t *diskTree) behindLink(at string) bool {
+	for dir := parent(at); dir != ""; dir = parent(dir) {
+		if info, err := os.Lstat(t.onDisk(dir)); err == nil && info.Mode().Type() == fs.ModeSymlink {
+			return true
+		}
+	}
+	return false
 }
 
 // wouldExclude reports whether an entry that is not on disk, or a folder above it, matches a pattern.

@@ -94,6 +94,23 @@ func TestAnUnmountedDiskIsKnownWhateverHasBecomeOfItsMountPoint(t *testing.T) {
 	}
 }
 
+func TestADiskThatHasLeftALinkToItsNewPlaceIsNotSavedAsDeleted(t *testing.T) {
+	a, _ := newArchive()
+	dir, unmount := treeWithDisk(t)
+	add(t, a, dir, "tree")
+	elsewhere := t.TempDir() + "/disk"
+	check(t, errors.Join(os.Rename(dir+"/disk", elsewhere), os.Symlink(elsewhere, dir+"/disk")))
+	unmount()
+	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{}); !errors.Is(err, ErrWouldReplace) || !strings.Contains(err.Error(), `"disk"`) {
+		t.Errorf("it gives %v", err)
+	}
+	for _, o := range []AddOptions{{DryRun: true, Exclude: []string{"/disk"}}, {Replace: true}, {}} {
+		if _, err := a.Add(t.Context(), dir, "tree", o); err != nil {
+			t.Errorf("%+v gives %v", o, err)
+		}
+	}
+}
+
 func TestAMountedDiskMayBeEmptiedAndItsFilesMayBeMovedOffIt(t *testing.T) {
 	a, _ := newArchive()
 	dir, unmount := treeWithDisk(t)
@@ -111,6 +128,19 @@ func TestADiskThatIsUnmountedDuringAnAddIsNotSavedAsEmpty(t *testing.T) {
 	a, m := newArchive()
 	dir, unmount := treeWithDisk(t)
 	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: func(Entry) { unmount() }}); err == nil || len(m.revisions["tree"]) > 0 {
+		t.Errorf("it gives %v, and %d revisions", err, len(m.revisions["tree"]))
+	}
+}
+
+func TestADiskThatIsEjectedWithItsMountPointDuringAnAddIsNotSavedAsDeleted(t *testing.T) {
+	a, m := newArchive()
+	dir := treeOf(t, "notes", "media/usb/scans")
+	unmount := pretendMounted(t, dir+"/media/usb")
+	eject := func(Entry) {
+		unmount()
+		check(t, os.RemoveAll(dir+"/media/usb"))
+	}
+	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: eject}); err == nil || !strings.Contains(err.Error(), "media/usb was unmounted") || len(m.revisions["tree"]) > 0 {
 		t.Errorf("it gives %v, and %d revisions", err, len(m.revisions["tree"]))
 	}
 }
