@@ -143,7 +143,9 @@ export function showReceipt(page: Page) {
     );
     fill(account, section("What this browser checked", h("ul.ticks", {}, signatures(proven), tick("Every name and hash in the receipt is part of that revision."))), whenSaved(proven, folder.label?.date));
   };
-  const input: HTMLInputElement = h("input", { type: "file", change: () => check().catch(page.fail) });
+  // Chromium sends "cancel" when the same path is chosen again, though the file there may be another by now.
+  const chosen = () => check().catch(page.fail);
+  const input: HTMLInputElement = h("input", { type: "file", change: chosen, cancel: chosen });
   page.show("Check a receipt", {
     lead: [h("p.note", {}, "A receipt proves that certain files were saved, and when. It is checked on this device, with no network, and nothing that you choose leaves it.")],
     body: [h("div.step", {}, field("The receipt", input), soft("The command ", h("code", {}, "lanternpost receipt"), " writes one."), result)],

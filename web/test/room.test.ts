@@ -502,6 +502,22 @@ test("files to which an absolute link leads are not called missing", async (t) =
   await r.sees("This browser can compare only a part of this folder.", "1 file could not be compared.");
 });
 
+test("a receipt that has been replaced is checked when its path is chosen again", async (t) => {
+  const receipt = readFileSync(library.at("papers.receipt"));
+  writeFileSync(library.at("nightly.receipt"), receipt);
+  const r = await reader(t);
+  await r.go("#/receipt");
+  await r.page.getByLabel("The receipt").setInputFiles(library.at("nightly.receipt"));
+  await r.sees("The receipt is valid.");
+  receipt[receipt.length - 3]! ^= 1;
+  writeFileSync(library.at("nightly.receipt"), receipt);
+  // Playwright's own call may add a "change" that the browser's dialog does not send.
+  const devtools = await r.page.context().newCDPSession(r.page);
+  const { result } = await devtools.send("Runtime.evaluate", { expression: `document.querySelector("input[type=file]")` });
+  await devtools.send("DOM.setFileInputFiles", { objectId: result.objectId!, files: [library.at("nightly.receipt")] });
+  await r.sees("This receipt proves nothing.");
+});
+
 test("a copy checks a receipt and a folder with no network", async (t) => {
   const r = await reader(t, { offline: true });
   r.keepsACopy();
