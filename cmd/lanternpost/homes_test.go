@@ -18,6 +18,23 @@ func testNoSecretIsPut(t *testing.T, n *network) {
 	owner.expect(2, "", "put", "secret", home.TokenPath(n.Home))
 	owner.expect(2, string(key), "put", "secret", "-", "--replace")
 	b.put(400, "secret", string(key), token)
+
+	file, err := os.Open(home.TokenPath(n.Home))
+	check(t, err)
+	defer file.Close()
+	redirected := owner.command("put", "secret", "-")
+	redirected.Stdin = file
+	if output, _ := redirected.CombinedOutput(); redirected.ProcessState.ExitCode() != 2 {
+		t.Errorf("the token on stdin gives %v: %s", redirected.ProcessState, output)
+	}
+	text, err := os.ReadFile(file.Name())
+	check(t, err)
+	b.put(400, "secret", string(text), token)
+	dir := t.TempDir()
+	check(t, os.WriteFile(dir+"/mounted secret", text, 0o600))
+	check(t, os.Symlink("mounted secret", home.TokenPath(dir)))
+	owner.expect(2, "", "put", "secret", home.TokenPath(dir))
+	owner.expect(2, "", "add", home.TokenPath(dir), "secret")
 	owner.expect(3, "", "get", "secret")
 }
 

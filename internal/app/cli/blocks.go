@@ -76,9 +76,13 @@ func (cmd *putCommand) Run(g *globals) error {
 	if err != nil {
 		return err
 	}
+	typed := cmd.File
+	if typed == "-" {
+		typed = os.Stdin.Name() // a link to the file, if it is one
+	}
 	if len(data) > proof.MaxBlockBytes {
 		return fmt.Errorf(`%w; "lanternpost add" stores a file of any size`, client.ErrTooLarge)
-	} else if what := home.SecretIn(home.RealPath(cmd.File), data); what != "" {
+	} else if what := home.SecretIn(data, typed, home.RealPath(typed)); what != "" {
 		return badInput("%q is %s, and whoever can reach the network can read a block", cmd.File, what)
 	}
 	ctx := interruptible()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -97,6 +98,8 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 	data, err := readBody(r)
 	if err != nil {
 		return err
+	} else if bytes.Contains(data, []byte(g.Token)) {
+		return fmt.Errorf("%w: the body holds this gateway's secret token, and whoever can reach the network can read a block", client.ErrBadInput)
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Time{}) // or it would cancel a write that is under way
 	if err := noFolder(); err != nil {
@@ -183,7 +186,7 @@ func readBody(r *http.Request) ([]byte, error) {
 		return nil, fmt.Errorf("%w: request body: %w", client.ErrBadInput, err)
 	} else if len(data) > proof.MaxBlockBytes {
 		return nil, client.ErrTooLarge
-	} else if what := home.SecretIn("", data); what != "" {
+	} else if what := home.SecretIn(data); what != "" {
 		return nil, fmt.Errorf("%w: the body is %s, and whoever can reach the network can read a block", client.ErrBadInput, what)
 	}
 	return data, nil

@@ -44,6 +44,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
@@ -204,10 +205,10 @@ var keyHead = regexp.MustCompile(`^\W*` + keyLabel + `\s+[0-9a-fA-F]{64}`)
 func HoldsKey(head []byte) bool { return keyHead.Match(pasted.File(head)) }
 
 // SecretIn says which of a home's secrets a file is, if any. It knows a key by the bytes with which it begins,
-// and so under any name. It knows a token only by its name, since that looks like any other text.
-func SecretIn(path string, head []byte) string {
+// and so under any name. It knows a token only by its name, since that looks like any other text, so give the path of a link and of its target.
+func SecretIn(head []byte, paths ...string) string {
 	switch {
-	case filepath.Base(path) == TokenPath(""):
+	case slices.ContainsFunc(paths, func(path string) bool { return filepath.Base(path) == TokenPath("") }):
 		return "a gateway's secret token"
 	case HoldsKey(head[:min(len(head), KeyHeadBytes)]):
 		return "a secret key"
