@@ -14,6 +14,7 @@ import (
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // These tests each run a network of their own, and so take turns.
@@ -145,6 +146,64 @@ func TestUpResumesThoughAStewardHasLostItsFolder(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(n.dir, "steward-2")))
 	n.resume(t)
 	n.stranger(t).reads("deed", "before", "--strict")
+	n.owner(t).put("deed", "after")
+}
+
+// spoil keeps a steward from starting, though its key and ledger are whole. It returns what mends that.
+func (n *network) spoil(t *testing.T, name string) (mend func()) {
+	path := home.GenesisPath(filepath.Join(n.dir, name))
+	check(t, os.WriteFile(path, []byte("rot"), 0o644))
+	return func() { check(t, os.Remove(path)) }
+}
+
+func (n *network) expectSaid(t *testing.T, text string) {
+	t.Helper()
+	log, err := os.ReadFile(n.logPath())
+	check(t, err)
+	expectAll(t, string(log), text)
+}
+
+func TestUpResumesThoughAStewardCannotStart(t *testing.T) {
+	n := ownNetwork(t, "--peers", "4")
+	n.owner(t).put("deed", "before")
+	check(t, n.stop())
+	n.spoil(t, "steward-2")
+	n.resume(t)
+	n.expectSaid(t, "steward-2 cannot start, so the other stewards go on without")
+	n.stranger(t).reads("deed", "before", "--strict")
+	n.owner(t).put("deed", "after")
+}
+
+func TestUpServesReadsAndBeginsNoSecondHistoryIfOnlyBackupsCanStart(t *testing.T) {
+	n := ownNetwork(t, "--peers", "4")
+	check(t, n.stop())
+	backups, restored := t.TempDir(), []string{"steward-1", "steward-3", "steward-4"}
+	for _, name := range restored {
+		check(t, exec.Command("cp", "-a", filepath.Join(n.dir, name), backups).Run())
+	}
+	n.resume(t)
+	n.owner(t).put("deed", "before")
+	for range 3 { // each takes a block of the ledger
+		n.owner(t).run("grant", proof.NewSecret().Key().String())
+	}
+	check(t, n.stop())
+	for _, name := range restored {
+		check(t, os.RemoveAll(filepath.Join(n.dir, name)))
+		check(t, os.Rename(filepath.Join(backups, name), filepath.Join(n.dir, name)))
+	}
+	mend := n.spoil(t, "steward-2")
+	n.resume(t)
+	n.expectSaid(t, "takes no writes, since steward-2 cannot start, and has voted on block")
+	for _, node := range n.Nodes {
+		if slices.Contains(node.Argv, "--without") {
+			t.Errorf("%s goes on without the only whole ledger", node.Dir)
+		}
+	}
+	n.stranger(t).eventually("before", "get", "deed", "--allow-unconfirmed")
+
+	check(t, n.stop())
+	mend()
+	n.resume(t)
 	n.owner(t).put("deed", "after")
 }
 

@@ -224,7 +224,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 		return nil, err
 	}
 	consensus := comet.Config{
-		Dir: filepath.Join(c.Dir, "consensus"), Identity: identity, Listen: s.ConsensusListen,
+		Dir: consensusDir(c.Dir), Identity: identity, Listen: s.ConsensusListen,
 		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, Without: c.Without, CheckpointBytes: c.CheckpointBytes,
 	}
 	if home.Unused(c.Dir) {
@@ -233,6 +233,13 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	s.engine = comet.New(consensus, machine{s})
 	s.metrics = newMetrics(s)
 	return s, nil
+}
+
+func consensusDir(dir string) string { return filepath.Join(dir, "consensus") }
+
+// LastVoted returns the block on which a steward last voted, by the record in its home. It is zero if that is lost or damaged.
+func LastVoted(dir string, id proof.Key) (block int64, err error) {
+	return comet.LastVoted(consensusDir(dir), id)
 }
 
 // ErrWithout is wrapped by Run's error if Config.Without names an id that is no other steward's.

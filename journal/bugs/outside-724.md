@@ -1,15 +1,16 @@
-# outside-724: `up` does not resume if a replaced steward is lost just after `df229703` has moved its port
+# outside-724: `up` did not resume if a replaced steward was lost just after `df229703` had moved its port
 
-Status: open.
+Status: fixed.
 
 **Found by.** It is what [outside-721](outside-721.md) had left.
 
-**How it showed.** In a test of the layout. The folder is lost before any later release has resumed the network, and the others are told to go on without the founder's key.
+**How it showed.** The folder was lost before any later release had resumed the network, and the others were told to go on without the founder's key. The real programs show it too.
 
-**Cause.** Neither the key, the address nor `layout.json` ties the node to its seat any more.
+**Cause.** Neither the key, the present address nor `layout.json` tied the node to its seat any more.
 
-**Fix.** None has been built. `up` could take the one seat that no node claims. But that may belong to a steward that runs elsewhere, and to excuse that one could lose blocks.
+**Fix.** The other stewards' `genesis.json` still does. A file with changes of council is never replaced by that of `up`, which has none, so it keeps the founders' addresses from before the move.
+`up` follows each seat through the changes, and takes for its successor the newcomer who got the address that it had. It does not take just any seat that no node claims, since that steward may run elsewhere.
 
 **Cost.** None.
 
-**Test.** `TestAStewardThatWasReplacedIsMissedThoughItWasLostDuringARollback` in `internal/app/localnet`.
+**Test.** `TestAStewardThatWasReplacedIsMissedThoughItWasLostDuringARollback` and `TestASuccessorThatRunsElsewhereIsNotMissed` in `internal/app/localnet`.

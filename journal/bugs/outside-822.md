@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A key that is missing or damaged counts as lost. The folder is left as it is, so the steward returns at the next `up` if its key is put back.
 
-**Cost.** Whatever only that steward had of the ledger is given up. The others still wait for a steward that cannot start for another reason ([outside-913](outside-913.md)).
+**Cost.** Whatever only that steward had of the ledger is given up. A steward that cannot start for another reason is [outside-913](outside-913.md).
 
 **Test.** `TestAStewardThatHasLostOnlyItsKeyIsMissed` in `internal/app/localnet`.

@@ -79,7 +79,7 @@ func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) err
 	}
 	var working []proof.Prefix
 	for i, covered := 0, 0.0; covered < 1; i++ {
-		name := fmt.Sprintf(".lanternpost/up/%d", i)
+		name := probeName(i)
 		id := proof.NewBlockID(c.Collection(), name)
 		if slices.ContainsFunc(working, func(p proof.Prefix) bool { return p.Contains(id) }) {
 			continue
@@ -101,6 +101,24 @@ func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) err
 		covered += prefix.Share()
 	}
 	return nil
+}
+
+// probeName names a block that awaitWrites may write. It always writes the first.
+func probeName(i int) string { return fmt.Sprintf(".lanternpost/up/%d", i) }
+
+// readPatience allows peers to open their stores. A read waits for no steward.
+const readPatience = 30 * time.Second
+
+// awaitReads returns once the peers of a resumed network answer a read, with whatever caveat.
+func awaitReads(ctx context.Context, c *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	return insist(ctx, func(ctx context.Context) error {
+		if b, err := c.Get(ctx, probeName(0), client.GetOptions{}); b == nil && !errors.Is(err, client.ErrAbsent) && !errors.Is(err, client.ErrDeleted) {
+			return err
+		}
+		return nil
+	})
 }
 
 // insist calls f until it succeeds or ctx ends, with more time for each attempt.

@@ -9,9 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
@@ -74,22 +76,36 @@ func (cmd *upCommand) serve(ctx context.Context, g *globals, n *localnet.Network
 	starting, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	warn("starting %d stewards and %d peers in %s", len(n.All(localnet.Steward)), len(n.All(localnet.Peer)), n.Dir)
-	for _, lost := range n.LostStewards {
-		warn("%s has lost its key, so the other stewards go on without %v; replace it before another is lost", lost.Name, lost.ID)
-	}
 	if err := startNodes(n, n.Nodes); err != nil {
 		return err
 	}
-	watch(ctx, n, localnet.Steward, n.Genesis.Stewards.Quorum(), giveUp)
-	watch(ctx, n, localnet.Peer, n.Genesis.Threshold, giveUp)
-	if err := awaitWrites(starting, n, c); errors.Is(err, errNoRoom) {
+	var endedPeers atomic.Int64
+	spare := int64(len(n.All(localnet.Peer)) - n.Genesis.Threshold)
+	watch(ctx, n, n.All(localnet.Peer), func(*localnet.Node) {
+		if endedPeers.Add(1) > spare {
+			giveUp(errors.New("too many peers have ended"))
+		}
+	})
+	err = awaitStewards(ctx, starting, n, c)
+	unwritable := errors.Is(err, errNoLedger)
+	if unwritable {
+		warn("%v; it can still be read", err)
+		if readErr := awaitReads(starting, c); readErr == nil {
+			err = nil
+		} else {
+			err = fmt.Errorf("%w, and a read has failed: %w", err, readErr)
+		}
+	}
+	if errors.Is(err, errNoRoom) {
 		warn("%v; it can still be read and pruned", err)
 	} else if err != nil {
 		return fmt.Errorf("the network did not start: %v; its logs are in %s", err, filepath.Dir(n.LogPath(n.Nodes[0])))
 	}
 
-	if err := raiseToNewest(starting, n); err != nil && starting.Err() == nil {
-		warn(`the network stays at its level, and "lanternpost raise-level" can try again: %v`, err)
+	if !unwritable {
+		if err := raiseToNewest(starting, n); err != nil && starting.Err() == nil {
+			warn(`the network stays at its level, and "lanternpost raise-level" can try again: %v`, err)
+		}
 	}
 
 	manifest, err := n.Publish(url)
@@ -102,24 +118,66 @@ func (cmd *upCommand) serve(ctx context.Context, g *globals, n *localnet.Network
 	return cmd.serveGateway(ctx, l, c, c, n.Home(), g.timeout(), g.logger(slog.LevelInfo))
 }
 
-// watch reports each node of a role that ends, and calls giveUp once fewer than needed are left.
-func watch(ctx context.Context, n *localnet.Network, role localnet.Role, needed int, giveUp func(error)) {
-	var left atomic.Int64
-	left.Store(int64(len(n.All(role))))
-	for _, node := range n.All(role) {
+// errNoLedger reports that too few stewards can run for writes to work.
+var errNoLedger = errors.New("the network takes no writes")
+
+// awaitStewards is awaitWrites, for as long as starting lasts. Stewards that start together wait for
+// one another, so if one ends meanwhile, it starts the others again without it. It watches them until ctx ends.
+func awaitStewards(ctx, starting context.Context, n *localnet.Network, c *client.Client) error {
+	stewards := n.All(localnet.Steward)
+	ended := make(chan *localnet.Node, len(stewards)) // none is started again once it has ended
+	report := func(node *localnet.Node) { ended <- node }
+	watch(ctx, n, stewards, report)
+
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	starting, cancel := context.WithCancel(starting)
+	defer cancel()
+	written := make(chan error, 1)
+	writing.Go(func() { written <- awaitWrites(starting, n, c) })
+
+	for left, told := len(stewards), 0; ; {
+		if len(n.AwaitedStewards) > 0 {
+			s := n.AwaitedStewards[0]
+			return fmt.Errorf("%w, since %s %w; mend its folder, or move it away to give up what only it has, and start again", errNoLedger, s.Name, s.Why)
+		} else if left < n.Genesis.Stewards.Quorum() {
+			return fmt.Errorf("%w, since too many stewards have ended; mend their folders, and start again", errNoLedger)
+		}
+		for _, lost := range n.LostStewards[told:] {
+			warn("%s %v, so the other stewards go on without %v; mend or replace it before another is lost", lost.Name, lost.Why, lost.ID)
+		}
+		told = len(n.LostStewards)
+		select {
+		case err := <-written:
+			return err
+		case node := <-ended:
+			left--
+			if n.Miss(node, errors.New("cannot start")); len(n.LostStewards) > told && left >= n.Genesis.Stewards.Quorum() {
+				others := n.StopStewards()
+				if err := startNodes(n, others); err != nil {
+					return err
+				}
+				watch(ctx, n, others, report)
+			}
+		}
+	}
+}
+
+// watch reports each of some nodes that ends, unless this program has stopped it, and then calls ended.
+func watch(ctx context.Context, n *localnet.Network, nodes []*localnet.Node, ended func(*localnet.Node)) {
+	for _, node := range nodes {
+		process := node.Process
 		go func() {
-			err := node.Process.Wait()
+			err := process.Wait()
 			// A terminal's signal reaches the nodes a moment before or after it reaches us.
-			if pause(ctx, 100*time.Millisecond) != nil {
+			if process.Stopped() || pause(ctx, 100*time.Millisecond) != nil {
 				return
 			}
 			if err == nil {
 				err = errors.New("exit status 0")
 			}
 			warn("%s has ended (%v) and will not be restarted; see %s", node.Name, err, n.LogPath(node))
-			if left.Add(-1) < int64(needed) {
-				giveUp(fmt.Errorf("too many %ss have ended", role))
-			}
+			ended(node)
 		}()
 	}
 }

@@ -3,7 +3,7 @@
 //
 //	genesis.json   the network's genesis
 //	layout.json    its nodes and their ports, from which it resumes
-//	network.json   the same for scripts, with process ids; written once writes work
+//	network.json   the same for scripts, with process ids; written once it serves
 //	home/          a client's home, whose key is also the network's inviter
 //	steward-1/ …   a home for each node
 //	logs/          each node's output
@@ -90,7 +90,10 @@ type Network struct {
 	Owner   proof.Secret // of Home: the inviter, and the first collection's owner
 	Nodes   []*Node      // stewards first
 
-	LostStewards []LostSteward
+	LostStewards    []LostSteward // the others go on without these
+	AwaitedStewards []LostSteward // and wait for these, whose folders may have more of the ledger
+
+	changes []proof.Succession // of council, as far as any steward's folder knew when the network was opened
 
 	ports ports.Pool
 	lock  io.Closer // on the folder
@@ -283,6 +286,21 @@ func (n *Network) Start(node *Node, cmd *exec.Cmd) error {
 	}
 	node.Argv, node.Process = cmd.Args, process
 	return nil
+}
+
+// StopStewards stops the stewards that this has started and that still run, and returns them.
+func (n *Network) StopStewards() (stopped []*Node) {
+	var wg sync.WaitGroup
+	for _, node := range n.All(Steward) {
+		select {
+		case <-node.Process.Exited():
+		default:
+			stopped = append(stopped, node)
+			wg.Go(func() { node.Process.Stop(stopGrace) })
+		}
+	}
+	wg.Wait()
+	return stopped
 }
 
 // Stop stops every node, also one that somebody else has started again.

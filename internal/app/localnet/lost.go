@@ -3,51 +3,136 @@ package localnet
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 
+	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A LostSteward is a node whose folder lacks the key of whoever was last seated at its address.
+// A LostSteward is a node that cannot serve as whoever was last seated at its address.
 type LostSteward struct {
 	Name string
 	ID   proof.Key // that key, whereas the node's own ID stays the founder's
+	Why  error
 }
+
+var errNoKey = errors.New("has lost its key")
 
 func (n *Network) findLostStewards() {
-	var changes []proof.Succession
+	// A steward's genesis stays as it is from its first change of council on, so it has the addresses of that time.
+	kept := n.Genesis
 	for _, node := range n.All(Steward) {
-		if g, err := home.Genesis(node.Dir); err == nil && len(g.Successions) > len(changes) {
-			changes = g.Successions
+		if g, err := home.Genesis(node.Dir); err == nil && len(g.Successions) > len(n.changes) {
+			kept, n.changes = g, g.Successions
+		}
+	}
+	faults := make(map[*Node]error)
+	for _, node := range n.All(Steward) {
+		key, err := node.key()
+		n.findSuccessor(node, key, kept.Stewards)
+		if err != nil {
+			faults[node] = fmt.Errorf("cannot read its key (%w)", err)
+		} else if key != node.seated() {
+			faults[node] = errNoKey
 		}
 	}
 	for _, node := range n.All(Steward) {
-		key, known := node.key()
-		for _, change := range changes {
-			// The key comes first, since an earlier release may have moved the port without noting the successor.
-			seat := change.Stewards.Seat(key)
-			if seat < 0 || key != node.ID && n.Genesis.Stewards.Seat(key) >= 0 { // another founder's key is only a copy
-				seat = slices.IndexFunc(change.Stewards, func(s proof.Steward) bool { return s.Consensus == node.Consensus })
-			}
-			if seat >= 0 {
-				node.Successor = change.Stewards[seat].ID
-			}
-		}
-		if id := cmp.Or(node.Successor, node.ID); known && key != id {
-			n.LostStewards = append(n.LostStewards, LostSteward{node.Name, id})
+		if why := faults[node]; why != nil {
+			n.Miss(node, why)
 		}
 	}
 }
 
-// key returns the key in the node's folder, or zero if that is missing or damaged. It reports false if the folder cannot be read.
-func (node *Node) key() (_ proof.Key, known bool) {
+// findSuccessor follows a node's seat from the founders through the changes of council. Its folder has the given key, or none.
+func (n *Network) findSuccessor(node *Node, key proof.Key, founders proof.Council) {
+	at := func(c proof.Council, addr string) int {
+		return slices.IndexFunc(c, func(s proof.Steward) bool { return s.Consensus == addr })
+	}
+	noted, before := node.Successor, founders
+	var last proof.Steward // who has had the node's seat most recently
+	if seat := founders.Seat(node.ID); seat >= 0 {
+		last = founders[seat]
+	}
+	for _, change := range n.changes {
+		// The key comes first, since an earlier release may have moved the port without noting the successor.
+		seat := change.Stewards.Seat(key)
+		if seat < 0 || key != node.ID && n.Genesis.Stewards.Seat(key) >= 0 { // another founder's key is only a copy
+			seat = at(change.Stewards, node.Consensus)
+		}
+		if seat < 0 {
+			seat = change.Stewards.Seat(noted)
+		}
+		if seat < 0 {
+			seat = change.Stewards.Seat(last.ID)
+		}
+		// With the key lost and the port moved, the successor is the newcomer who took the address that the seat had.
+		if heir := at(change.Stewards, last.Consensus); seat < 0 && heir >= 0 && before.Seat(change.Stewards[heir].ID) < 0 {
+			seat = heir
+		}
+		if before = change.Stewards; seat >= 0 {
+			last = change.Stewards[seat]
+			node.Successor = last.ID
+		}
+	}
+}
+
+// seated returns the key of whoever was last seated as a node.
+func (node *Node) seated() proof.Key { return cmp.Or(node.Successor, node.ID) }
+
+// key returns the key in the node's folder, or zero if that is missing or damaged.
+func (node *Node) key() (proof.Key, error) {
 	if home.IsNew(node.Dir) {
-		return proof.Key{}, true
+		return proof.Key{}, nil
 	}
 	secret, err := home.Identity(node.Dir)
-	if err != nil {
-		return proof.Key{}, errors.Is(err, home.ErrDamaged)
+	if errors.Is(err, home.ErrDamaged) {
+		return proof.Key{}, nil
+	} else if err != nil {
+		return proof.Key{}, err
 	}
-	return secret.Key(), true
+	return secret.Key(), nil
+}
+
+// Miss adds a steward that cannot serve to LostStewards or to AwaitedStewards, unless it is in one already. Its folder is left as it is.
+func (n *Network) Miss(node *Node, why error) {
+	if n.isMissed(node) {
+		return
+	}
+	lost := LostSteward{node.Name, node.seated(), why}
+	if err := n.checkExcusable(node); err != nil {
+		lost.Why = fmt.Errorf("%w, and %w", why, err)
+		n.AwaitedStewards = append(n.AwaitedStewards, lost)
+	} else {
+		n.LostStewards = append(n.LostStewards, lost)
+	}
+}
+
+func (n *Network) isMissed(node *Node) bool {
+	return slices.ContainsFunc(slices.Concat(n.LostStewards, n.AwaitedStewards), func(s LostSteward) bool { return s.Name == node.Name })
+}
+
+// checkExcusable returns an error if the others might begin a second history without a steward. A vote on a block follows
+// a quorum's votes on the one before. So if none of the others has got that far, they have come back from backups.
+func (n *Network) checkExcusable(node *Node) error {
+	if len(n.changes) > 0 && n.changes[len(n.changes)-1].Stewards.Seat(node.seated()) < 0 {
+		return nil // it has retired, and nobody waits for it
+	}
+	own, err := steward.LastVoted(node.Dir, node.seated())
+	if err != nil && !errors.Is(err, syscall.ENOTDIR) {
+		return fmt.Errorf("may have more of the ledger than the others (%w)", err)
+	}
+	var reached int64
+	for _, other := range n.All(Steward) {
+		if other != node && !n.isMissed(other) {
+			block, _ := steward.LastVoted(other.Dir, other.seated()) // one that cannot be read shows nothing
+			reached = max(reached, block)
+		}
+	}
+	if own > reached+1 {
+		return fmt.Errorf("has voted on block %d, where the others have come only to %d", own, reached)
+	}
+	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -22,9 +21,6 @@ func TestAStewardThatWasReplacedIsKnownAfterARollbackHasMovedItsPort(t *testing.
 }
 
 func TestAStewardThatWasReplacedIsMissedThoughItWasLostDuringARollback(t *testing.T) {
-	if knownbug.Open(t, "outside-724", "and not without the successor") {
-		return
-	}
 	n, successor := replaceASteward(t, rollBack)
 	loseSuccessor(t, n, successor)
 }
@@ -98,9 +94,6 @@ func TestAStewardThatHasLostOnlyItsKeyIsMissed(t *testing.T) {
 }
 
 func TestAStewardWhoseKeyCannotBeReadIsMissed(t *testing.T) {
-	if knownbug.Open(t, "outside-913", "the others would wait") {
-		return
-	}
 	n := open(t, t.TempDir())
 	n.Close()
 	dir := n.All(Steward)[0].Dir
@@ -113,5 +106,27 @@ func TestAStewardWhoseKeyCannotBeReadIsMissed(t *testing.T) {
 	}
 	if len(open(t, n.Dir).LostStewards) != 1 {
 		t.Error("the others would wait for a steward that cannot start")
+	}
+}
+
+func TestAStewardWhoseVotesCannotBeReadIsAwaited(t *testing.T) {
+	n := open(t, t.TempDir())
+	n.Close()
+	dir := n.All(Steward)[0].Dir
+	if err := errors.Join(os.MkdirAll(dir+"/consensus/signed.json", 0o700), os.Truncate(home.IdentityPath(dir), 0)); err != nil {
+		t.Fatal(err)
+	}
+	if n = open(t, n.Dir); len(n.LostStewards) != 0 || len(n.AwaitedStewards) != 1 {
+		t.Errorf("the others would go on without %+v, and wait for %+v", n.LostStewards, n.AwaitedStewards)
+	}
+}
+
+func TestASuccessorThatRunsElsewhereIsNotMissed(t *testing.T) {
+	founders := proof.Council{{Contact: proof.Contact{ID: proof.Key{1}}, Consensus: "127.0.0.1:1"}}
+	elsewhere := proof.Council{{Contact: proof.Contact{ID: proof.Key{2}}, Consensus: "127.0.0.1:2"}}
+	n := &Network{Genesis: &proof.Genesis{Stewards: founders}, changes: []proof.Succession{{Stewards: elsewhere}}}
+	node := &Node{ID: founders[0].ID, Consensus: "127.0.0.1:3"}
+	if n.findSuccessor(node, proof.Key{}, founders); node.seated() != node.ID {
+		t.Errorf("the others would go on without %v", node.seated())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,8 +17,9 @@ import (
 // A Process is one run of a node.
 type Process struct {
 	*os.Process
-	exited chan struct{}
-	err    error
+	exited  chan struct{}
+	err     error
+	stopped atomic.Bool
 }
 
 // Environ returns the environment for a node on a machine with so many peers,
@@ -63,6 +65,9 @@ func Start(cmd *exec.Cmd, logPath string) (*Process, error) {
 // Exited is closed once the process has ended.
 func (p *Process) Exited() <-chan struct{} { return p.exited }
 
+// Stopped reports whether Stop has been called.
+func (p *Process) Stopped() bool { return p.stopped.Load() }
+
 // Wait waits for the process to end, and returns how it did.
 func (p *Process) Wait() error {
 	<-p.exited
@@ -72,6 +77,7 @@ func (p *Process) Wait() error {
 // Stop asks the process to end, even if it is paused, kills it if it has not
 // after grace, and waits for it.
 func (p *Process) Stop(grace time.Duration) {
+	p.stopped.Store(true)
 	p.Signal(syscall.SIGTERM)
 	p.Signal(syscall.SIGCONT)
 	select {

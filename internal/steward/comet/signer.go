@@ -120,24 +120,42 @@ func (d *disk) checkLock(c Config) (lost bool, err error) {
 // loadSigner returns a signer that remembers its last vote on disk, but not its key.
 // A damaged record counts as a lost one, which the other stewards make up for.
 func loadSigner(c Config) (*privval.FilePV, error) {
-	path := filepath.Join(c.Dir, signedFile)
-	signer := privval.NewFilePV(privateKey(c.Identity), "", path)
+	signer := privval.NewFilePV(privateKey(c.Identity), "", filepath.Join(c.Dir, signedFile))
+	damaged, err := readLastVote(c.Dir, c.Identity.Key(), &signer.LastSignState)
+	if err != nil {
+		return nil, err
+	} else if damaged != "" {
+		c.Log.Warn("the record of this steward's last vote is damaged; the other stewards will show it", "file", damaged)
+	}
+	return signer, nil
+}
+
+// LastVoted returns the block on which a key last voted, by the record in a folder. It is zero if that is lost or damaged.
+func LastVoted(dir string, key proof.Key) (block int64, err error) {
+	var last privval.FilePVLastSignState
+	_, err = readLastVote(dir, key, &last)
+	return last.Height, err
+}
+
+// readLastVote leaves last as it is if a folder has no sound record, and returns the path of a damaged one.
+func readLastVote(dir string, key proof.Key, last *privval.FilePVLastSignState) (damaged string, err error) {
+	path := filepath.Join(dir, signedFile)
 	file, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		path = filepath.Join(c.Dir, orphanFile)
+		path = filepath.Join(dir, orphanFile)
 		file, err = os.ReadFile(path)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return signer, nil
+		return "", nil
 	} else if err != nil {
-		return nil, err
+		return "", err
 	}
-	if last := signer.LastSignState; cmtjson.Unmarshal(file, &last) == nil && genuine(&last, c.Identity.Key()) {
-		signer.LastSignState = last
-	} else {
-		c.Log.Warn("the record of this steward's last vote is damaged; the other stewards will show it", "file", path)
+	read := *last
+	if cmtjson.Unmarshal(file, &read) != nil || !genuine(&read, key) {
+		return path, nil
 	}
-	return signer, nil
+	*last = read
+	return "", nil
 }
 
 // genuine reports whether a record of a vote or proposal agrees with the signed bytes in it.
