@@ -44,3 +44,38 @@ func TestAFalseBridgeShowsThatAFileWasAlteredAndIsNeverPassedOn(t *testing.T) {
 		bridge.Siblings[0][0] ^= 1
 	}
 }
+
+func TestBridgesThatDoNotMeetShowAnAlteredFileToAnOldGenesis(t *testing.T) {
+	n := prooftest.New(5, 7)
+	p := n.Seat(proof.Prefix{}).Commit("atlas", 1, nil)
+	n.Stamp(p)
+	for range 5 {
+		n.Epoch(proof.Hash{})
+	}
+	history, bridges := proof.NewTree(n.Epochs), []*proof.Path{&p.Charter.Anchor.Epoch.Bridge, &p.Stamp.Anchor.Epoch.Bridge}
+	check := func() error {
+		verified, err := n.Verifier().Verify(p, n.Now)
+		if err != nil || verified.Verdict() != proof.Anchored {
+			t.Fatalf("it is %v: %v", verified.Verdict(), err)
+		}
+		return verified.CheckBridges()
+	}
+	for i, bridge := range bridges {
+		if *bridge = history.Path(i); check() != nil {
+			t.Fatalf("with %d true bridges: %v", i+1, check())
+		}
+	}
+	for i, bridge := range bridges {
+		for j := range bridge.Siblings {
+			sound := *bridge
+			bridge.Siblings[j][0] ^= 1
+			hash := check()
+			bridge.Siblings[j][0] ^= 1
+			bridge.Left ^= 1 << j
+			turn := check()
+			if *bridge = sound; !errors.Is(hash, proof.ErrInvalid) || !errors.Is(turn, proof.ErrInvalid) {
+				t.Errorf("at step %d of bridge %d, another hash gives %v, and another turn %v", j, i, hash, turn)
+			}
+		}
+	}
+}

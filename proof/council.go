@@ -188,8 +188,14 @@ func (l *lineage) bridges(e *SignedEpoch) bool {
 	return n < len(l.successions) && e.Bridge.Root(e.Hash()) == l.successions[n].History
 }
 
-// withTrueBridges returns p, or a copy without the bridges that l does not bear out. Altered reports that l shows one of those to be false.
+// bridgesPart reports whether two epochs of one council have bridges to different histories. A council leaves only one.
+func bridgesPart(a, b *SignedEpoch) bool {
+	return a.Council == b.Council && len(a.Bridge.Siblings) > 0 && len(b.Bridge.Siblings) > 0 && a.Bridge.Root(a.Hash()) != b.Bridge.Root(b.Hash())
+}
+
+// withTrueBridges returns p, or a copy without the bridges that l does not bear out. Altered reports that one of those must be false.
 func (l *lineage) withTrueBridges(p *Proof) (_ *Proof, altered bool) {
+	altered = p.Stamp != nil && bridgesPart(&p.Charter.Anchor.Epoch, &p.Stamp.Anchor.Epoch)
 	drops := func(e *SignedEpoch) bool {
 		if len(e.Bridge.Siblings) == 0 || l.bridges(e) {
 			return false

@@ -62,6 +62,13 @@ func TestProofsStayAnchoredAfterEveryStewardIsReplacedAndTheRetiredCannotForge(t
 	expectAll(t, outsider.run("verify", early, "--json"), `"anchored"`)
 	expectAll(t, f.founder.run("verify", early, "--json"), `"unanchored"`) // valid still, but it left before it had bridges
 
+	expectAll(t, outsider.run("verify", late, "--json"), `"anchored"`)
+	rotten := readProof(t, late)
+	rotten.Charter.Anchor.Epoch.Bridge.Siblings[0][0] ^= 1
+	altered, err := rotten.MarshalBinary()
+	check(t, err)
+	outsider.expect(7, string(altered), "verify", "-") // its two bridges do not meet
+
 	forged := f.forge(founders, readProof(t, late))
 	if verdict := outsider.run("verify", forged, "--json"); strings.Contains(verdict, "unanchored") {
 		t.Fatalf("the forgery should be good enough for one who has not seen the change: %s", verdict)

@@ -10,7 +10,12 @@ Status: open. Listed as `K18`.
 
 **Fix.** None exists for files that have been exported. Retired stewards can sign a false epoch that has the form of a true one, and the file has nothing else to show which it is. So the genesis file would have to tell them apart unaided, which takes some bytes for every epoch that there ever was.
 Stewards' keys that are erased as time passes could cure later files. That takes a new kind of signature and proof, and was not tried.
-An independent review found that this holds for the genesis alone. `verify` could also take the epoch log as a second file, which would be a feature. The two cases without a stamp are not covered by this argument.
+An independent review found that this holds for the genesis alone. The two cases without a stamp are not covered by this argument.
+
+| cure | outcome |
+|---|---|
+| Believe retired stewards without a bridge. | It was built and taken out. The marked test passed, and so did the forgery of `TestRetiredStewardsCannotForgeAnchoredHistory`. |
+| Make the bridges from the epoch log, when the file is checked. | A prototype anchored an exported proof again, with no change of format, since nobody signs a bridge. But `verify` would need a steward's epoch log as a second input. That is a new feature, and P45 says that it needs only the genesis file. |
 
 **Cost.** None.
 

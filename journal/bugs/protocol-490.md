@@ -8,9 +8,15 @@ Status: open.
 
 **Cause.** Nobody signs a bridge, and that genesis does not know the history to which it should lead.
 
-**Fix.** None exists in this format. A bridge is made of hashes of other epochs, which that genesis cannot know, so an altered one looks just like a sound one. To refuse both would refuse sound proofs, against P46.
-A file that also carried the changes of stewards could be checked. `df229703` could not read it, and it was not tried.
-An independent review found that this holds for exit code 7. `verify` could say that the genesis is too old to check the bridge, and would then say so of sound proofs too.
+**Fix.** The usual case is fixed, as [protocol-962](protocol-962.md): a stamped proof has two bridges, and those of one council must meet.
+What is left is a proof with only one bridge from the last council that the genesis knows, or with two that were altered to match. The hashes on a bridge's right are of later epochs, which neither the file nor that genesis can know, so an altered one looks just like a sound one.
+
+| cure | outcome |
+|---|---|
+| Refuse every bridge that the genesis is too old to check. | It was built and taken out. The marked test passed, but on the real programs a sound proof exited with 7, against P46. |
+| Warn of such a bridge. | It would warn of sound proofs too, and the altered file would still pass. |
+| Check the hashes on a bridge's left against its epoch's own `history`. | It was not built. It would catch some flipped bits, and none on the right. |
+| Carry the changes of stewards in the file. | That is a new format, which `df229703` could not read. |
 
 **Cost.** None.
 

@@ -92,10 +92,17 @@ function checkAnchor(g: Genesis, a: ReturnType<typeof anchor>, leaf: Bytes): big
   return vouched ? a.epoch.time : undefined;
 }
 
+const bridgeEnd = (a: ReturnType<typeof anchor>) => rootOf(a.bridge, digest("epoch", a.epoch.encoded));
+
+/** bridgesPart needs no genesis file, since a council leaves only one history. */
+function bridgesPart(a: ReturnType<typeof anchor>, b: ReturnType<typeof anchor>): boolean {
+  return a.epoch.council === b.epoch.council && a.bridge.siblings.length > 0 && b.bridge.siblings.length > 0 && !equal(bridgeEnd(a), bridgeEnd(b));
+}
+
 /** hasFalseBridge is for an anchor that holds. */
 function hasFalseBridge(g: Genesis, a: ReturnType<typeof anchor>): boolean {
   const next = g.councils.at(a.epoch.council + 1);
-  return !!next && a.bridge.siblings.length > 0 && !equal(rootOf(a.bridge, digest("epoch", a.epoch.encoded)), next.history!);
+  return !!next && a.bridge.siblings.length > 0 && !equal(bridgeEnd(a), next.history!);
 }
 
 /** Proven is what a valid proof says. Only verifyProof makes one. Times are in milliseconds since 1970. */
@@ -163,7 +170,7 @@ export function verifyProof(g: Genesis, file: Bytes, now: bigint): Proven {
     collection: bid.collection, name, block, revision: bid.revision, proposalHash,
     size: change.size, content: change.content, deleted: change.deleted, granted: !!bid.grant,
     keepFrom: change.keepFrom.term || change.keepFrom.seq ? change.keepFrom : undefined,
-    altered: hasFalseBridge(g, anchor) || (!!stamp && hasFalseBridge(g, stamp.anchor)),
+    altered: hasFalseBridge(g, anchor) || (!!stamp && (hasFalseBridge(g, stamp.anchor) || bridgesPart(anchor, stamp.anchor))),
     notBefore, notAfter,
   };
 }
