@@ -13,6 +13,9 @@ No message has crossed the cut, so the peers that `move` finds are in the same s
 
 To have members say when they last held a lease does not help. That time is the same in both, and no age is safe, since the stewards can vote to `write-off` without waiting for the week. Successors that went on calling former members would narrow it, but only where they run and can reach them.
 
+An independent check found that the argument holds if every peer that `move` finds was behind the cut. To doubt a move only while some known peer is silent does not escape it, since the successors can all have joined after the cut.
+But the bug was wider than the argument. `move` also missed the later term when it did find a successor, in a cohort that was not next door. That is fixed, as [archive-960](archive-960.md).
+
 **Cost.** None.
 
 **Test.** `TestASalvageDoubtsACohortThatWasCutOffUntilItWasReplaced` in `survey`.

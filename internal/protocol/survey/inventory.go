@@ -35,7 +35,8 @@ type inventory struct {
 	queue   []*lister // those whose next page is to be asked for, in turn
 	asking  int
 	found   map[proof.Ref]*Remnant
-	voted   map[seat]bool // the terms in which one of those was proven
+	voted   map[seat]bool         // the terms in which one of those was proven
+	outrun  map[proof.Prefix]bool // the cohorts of which one of those is from a later term than the route
 }
 
 type seat struct {
@@ -64,7 +65,7 @@ type lister struct {
 func newInventory(v *proof.Verifier, link rpc.Link, collection proof.Key, routes []*quorum.Route, roll *rollCall) *inventory {
 	inv := &inventory{
 		verifier: v, link: link, collection: collection, routes: routes, roll: roll,
-		listers: make(map[proof.Key]*lister), found: make(map[proof.Ref]*Remnant), voted: make(map[seat]bool),
+		listers: make(map[proof.Key]*lister), found: make(map[proof.Ref]*Remnant), voted: make(map[seat]bool), outrun: make(map[proof.Prefix]bool),
 	}
 	for _, peer := range members(routes, v.Genesis().Seeds) {
 		l := &lister{Contact: peer}
@@ -221,6 +222,9 @@ func (inv *inventory) remnant(p *proof.Proof) (*Remnant, error) {
 	case r == nil:
 		r = &Remnant{Verified: v}
 		inv.found[v.Ref()], inv.voted[seat{p.Charter.Prefix, p.Charter.Term}] = r, true
+		if route := routeTo(v.Ref().Block, inv.routes); route != nil && p.Charter.Term > route.Charter.Term {
+			inv.outrun[route.Charter.Prefix] = true
+		}
 	case v.Outranks(r.Verified):
 		r.Verified = v
 	}
@@ -295,6 +299,9 @@ func (r *Remnant) shownBy(peer proof.Key) bool {
 
 // doubt returns nil if a cohort's members can have nothing that was saved and is not listed. Otherwise it says which of them fall short.
 func (inv *inventory) doubt(ch *proof.Charter) *Doubt {
+	if inv.outrun[ch.Prefix] {
+		return &Doubt{Cohort: ch.Prefix, Reason: fmt.Errorf("a proof shows a later term than %d, whose members were not found", ch.Term)}
+	}
 	accounted, restarts := inv.accountedFor(ch), inv.mayBeOutdated(ch)
 	if accounted && !restarts {
 		return nil

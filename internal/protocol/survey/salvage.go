@@ -55,17 +55,14 @@ type Remnant struct {
 // Salvage asks the members of every cohort for all that they have of a collection.
 // It takes as long as they have more to show, so the link should have no deadline.
 func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error) {
-	salvage := new(Salvage)
-	routes, err := s.everyCohort(link, salvage)
-	if err == nil && s.findSuccessors(link, routes) {
-		salvage = new(Salvage)
-		routes, err = s.everyCohort(link, salvage)
+	salvage, inv, err := s.takeInventory(link, collection)
+	if err == nil && s.followLists(link, inv) {
+		salvage, inv, err = s.takeInventory(link, collection)
 	}
 	if err != nil {
 		return nil, err
 	}
-	inv := newInventory(s.Verifier, link, collection, routes, s.callRoll(link, routes))
-	inv.run()
+	routes := inv.routes
 	later, _ := s.askAll(link, routes)
 	if inv.roll.narrow(later); link.Err() != nil {
 		return nil, link.Err()
@@ -94,6 +91,22 @@ func (s Surveyor) Salvage(link rpc.Link, collection proof.Key) (*Salvage, error)
 		}
 	}
 	return salvage, nil
+}
+
+// takeInventory finds the cohorts, and has their members list a collection. The salvage has only the cohorts that were not found.
+func (s Surveyor) takeInventory(link rpc.Link, collection proof.Key) (*Salvage, *inventory, error) {
+	salvage := new(Salvage)
+	routes, err := s.everyCohort(link, salvage)
+	if err == nil && s.findSuccessors(link, routes) {
+		salvage = new(Salvage)
+		routes, err = s.everyCohort(link, salvage)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	inv := newInventory(s.Verifier, link, collection, routes, s.callRoll(link, routes))
+	inv.run()
+	return salvage, inv, nil
 }
 
 // everyCohort returns the routes to all cohorts, in order. It notes in salvage where it has found none.
@@ -135,6 +148,36 @@ func (s Surveyor) findSuccessors(link rpc.Link, routes []*quorum.Route) (found b
 			for _, guide := range guides {
 				t.ask(guide, true)
 			}
+		}
+	}
+	p.run(p.idle)
+	return found
+}
+
+// followLists reports whether it has learned of a later term than one of an inventory's, from a peer whose list had a seat or a
+// proof of it. That peer may have been found in any cohort, whereas findSuccessors asks only those next door.
+func (s Surveyor) followLists(link rpc.Link, inv *inventory) (found bool) {
+	type lead struct {
+		peer  proof.Key
+		route *quorum.Route
+	}
+	p, followed := poller{link: link}, make(map[lead]bool)
+	follow := func(peer proof.Contact, block proof.BlockID, term proof.Term) {
+		route := routeTo(block, inv.routes)
+		if key := (lead{peer.ID, route}); route != nil && term > route.Charter.Term && !followed[key] {
+			followed[key] = true
+			request := &wire.Locate{Block: block, Successions: len(s.Verifier.Successions())}
+			(&trail{Surveyor: s, poller: &p, request: request, term: route.Charter.Term, found: &found}).ask(peer, false)
+		}
+	}
+	for _, l := range inv.all {
+		for _, seat := range l.seats {
+			follow(l.Contact, seat.Prefix.First(), seat.Term)
+		}
+	}
+	for _, r := range slices.SortedFunc(maps.Values(inv.found), inOrderOfRank) {
+		for _, holder := range r.holders {
+			follow(holder, r.Ref().Block, r.Revision().Term)
 		}
 	}
 	p.run(p.idle)

@@ -1,6 +1,7 @@
 package survey_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -172,6 +173,75 @@ func TestASalvageDoesNotStopAtMembersWhoSleptThroughTheirReplacement(t *testing.
 		salvage, err := s.Salvage(link, net.Owner.Key())
 		if err != nil || len(salvage.Gaps) != 1 || (len(salvage.Unsure) == 0) != successorsRun {
 			t.Errorf("the successors run (%v): %+v, %v", successorsRun, salvage, err)
+		}
+	}
+}
+
+// The first two cohorts of three were cut off, and the first was written off. One of its successors also sits in the third.
+func TestASalvageFollowsALaterTermThatOnlyAFarCohortKnows(t *testing.T) {
+	for _, tc := range []struct {
+		proof, route bool // whether it lists a proof of the later term, or else a seat, and whether it then shows the charter
+		whole        bool
+	}{{route: true}, {proof: true, route: true}, {proof: true}, {whole: true}} { // the last is a lie
+		net := prooftest.New(5, 7)
+		low, high := proof.Prefix{}.Halves()
+		first, second := low.Halves()
+		var known []proof.SignedCharter
+		for i, prefix := range []proof.Prefix{first, second, high} {
+			ch := net.Seat(prefix).Charter
+			for seat := range ch.Members {
+				ch.Members[seat].ID = proof.Key{byte(i), byte(seat), 1}
+			}
+			ch.Term = net.NextTerm()
+			ch.Since = ch.Term
+			ch.Anchor = net.Epoch(ch.Hash())[0]
+			known = append(known, ch)
+		}
+		successors, far := net.Seat(first), known[2].Members[0].ID
+		present := &successors.Charter
+		present.Term, present.Members[0].ID = net.NextTerm(), far
+		present.Since, present.Gap = present.Term, proof.Gap{To: present.Term}
+		present.Anchor = net.Epoch(present.Hash())[0]
+		name := "atlas"
+		for !first.Contains(proof.NewBlockID(net.Owner.Key(), name)) {
+			name += "+"
+		}
+		routeOf := func(ch proof.SignedCharter) *wire.Route {
+			return &wire.Route{Charter: ch, Addrs: make(wire.MemberAddrs, len(ch.Members))}
+		}
+		link := orphaned(net, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			own := slices.IndexFunc(known, func(ch proof.SignedCharter) bool { return ch.Seat(to.ID) >= 0 })
+			if own < 0 {
+				return nil, rpctest.Never
+			}
+			ch := known[own]
+			switch m := request.(type) {
+			case *wire.Salvage:
+				page := &wire.Salvaged{Store: ch.Members[ch.Seat(to.ID)].Store, Seats: []wire.SeatKept{{Prefix: ch.Prefix, Term: ch.Term, Ready: true}}}
+				if to.ID == far && tc.proof {
+					page.Proofs = []proof.Proof{*successors.Commit(name, 1, nil)}
+				} else if to.ID == far {
+					page.Seats = append(page.Seats, wire.SeatKept{Prefix: first, Term: present.Term})
+				}
+				return page, time.Millisecond
+			case *wire.Locate:
+				if ch = known[slices.IndexFunc(known, func(ch proof.SignedCharter) bool { return ch.Prefix.Contains(m.Block) })]; to.ID == far && ch.Prefix == first && tc.route {
+					ch = *present
+				}
+				return &wire.Located{Route: routeOf(ch)}, time.Millisecond
+			}
+			return &wire.Head{Standing: wire.Standing{Term: ch.Term}}, time.Millisecond
+		})
+		s := survey.Surveyor{Verifier: net.Verifier(), Routes: quorum.NewClient(net.Verifier(), 8, nil)}
+		for _, ch := range known {
+			_, _ = s.Routes.Learn(routeOf(ch))
+		}
+		salvage, err := s.Salvage(link, net.Owner.Key())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if whole := salvage.Writable == nil && len(salvage.Unsure)+len(salvage.Gaps) == 0; whole != tc.whole || (len(salvage.Gaps) > 0) != tc.route {
+			t.Errorf("%+v: %+v", tc, salvage)
 		}
 	}
 }
