@@ -102,8 +102,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
 - [stewards-844](bugs/stewards-844.md): If two stewards of four lose their logs in mid-block while the other two have different locks, the ledger stops
 - [stewards-561](bugs/stewards-561.md): A lying steward can put more than one ration in a file of each other steward's log
-- [outside-913](bugs/outside-913.md): `up` does not resume if a steward cannot start though its key is not known to be lost
-- [outside-724](bugs/outside-724.md): `up` does not resume if a replaced steward is lost just after `df229703` has moved its port
 - [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
 - [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
 - [archive-763](bugs/archive-763.md): A mirror of `:webdav:NAME/PATH` can switch to another folder
@@ -290,6 +288,11 @@ These were fixed after `df229703`:
 - [stewards-821](bugs/stewards-821.md): Stewards whose disk had been unmounted said that they had no ledger
 - [stewards-910](bugs/stewards-910.md): Running stewards whose disks came back as older copies began a second history
 - [outside-822](bugs/outside-822.md): `up` did not resume if a steward had lost only its key
+- [outside-913](bugs/outside-913.md): `up` did not resume if a steward could not start though its key was not known to be lost
+- [outside-724](bugs/outside-724.md): `up` did not resume if a replaced steward was lost just after `df229703` had moved its port
+- [archive-960](bugs/archive-960.md): `move` overlooked a later term that only a far cohort knew of
+- [stewards-961](bugs/stewards-961.md): A steward that had missed a change of council and its reversal could take a second history
+- [protocol-962](bugs/protocol-962.md): With an old genesis file, `verify` passed a proof whose two bridges contradicted each other
 - [stewards-722](bugs/stewards-722.md): Restored stewards forgot a cancellation or a carried motion, though the peers were running
 - [stewards-840](bugs/stewards-840.md): A steward that only lagged reported two histories
 - [stewards-841](bugs/stewards-841.md): A cancellation hurried a pending raise of the level

@@ -10,6 +10,9 @@ Status: open.
 
 **Fix.** None can exist while P74 holds. Clocks that were a day ahead from the founding and are put right give the stewards the same readings and messages, and then the invitation must admit. To go by the latest time ever shown would refuse every invitation with an expiry for as long as the clocks were once ahead, which can be years.
 
+That was tried, with the ledger's date as the latest time. The marked test passed, and `TestWrongClocksJudgeNoInvitationForGood` and `TestOneClockThatIsLeftAheadSpoilsNoInvitation` failed, with valid invitations refused.
+Only evidence from outside the stewards' clocks could tell the two cases apart, such as the peers' clocks. To judge by that changes a rule of the ledger, so it takes a new level.
+
 **Cost.** None.
 
 **Test.** `TestAnExpiredInvitationStaysExpiredWhenEveryClockIsSetBack` in `internal/protocol/ledger`.

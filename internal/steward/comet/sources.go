@@ -53,7 +53,7 @@ func (e *Engine) isSource(id proof.Key) bool {
 // It reports whether some show that, but too few, so that the answers of the rest are worth waiting for.
 func (e *Engine) narrowSources(d *disk, reports []report) (unsure bool) {
 	changes, showing := e.Verifier.Successions(), 0
-	if own, err := d.states().Load(); len(changes) == 0 || err == nil && e.inOffice(own.Validators) {
+	if own, err := d.states().Load(); len(changes) == 0 || err == nil && e.inOffice(own.Validators) && !e.mayHaveMissedATerm(own.LastBlockHeight, reports) {
 		return false
 	}
 	for _, r := range reports {
@@ -67,6 +67,19 @@ func (e *Engine) narrowSources(d *disk, reports []report) (unsure bool) {
 		return false
 	}
 	return showing > 0
+}
+
+// mayHaveMissedATerm reports whether the present keys have served before, and another council shows a block above a height.
+// Blocks up to that height may then have put those keys in office only for their earlier term.
+func (e *Engine) mayHaveMissedATerm(height int64, reports []report) bool {
+	return hasReturned(e.Verifier) && slices.ContainsFunc(reports, func(r report) bool {
+		commit, err := parseCommit(r.Commit)
+		if err != nil || commit.Height <= height {
+			return false
+		}
+		present, former := e.signersOf(r.Commit)
+		return former && !present
+	})
 }
 
 // widenSources ends the rule once a block leaves the steward with all that it was shown, under the present council.
