@@ -55,14 +55,13 @@ type RestoreOptions struct {
 // for all that is in it, which is counted, and is put nowhere else.
 //
 // Where dir is a home or has one below it, whatever has the name of one of that home's own files or folders is named and left out.
-// So it is for a store, and for a home that has lost its key, unless no daemon runs there and it could be a copy of what f has in that place.
 // A dir inside such a folder is [client.ErrBadInput].
 func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) error {
 	if below := path.Clean("./" + o.Path); o.Path != "" && (below == "." || !filepath.IsLocal(below)) {
 		return fmt.Errorf("%w: the path %q leads to nothing inside the folder; to restore all of it, give no path", client.ErrBadInput, o.Path)
 	}
-	if name := home.ReservedName(dir); name != "" {
-		return fmt.Errorf("%w: %s belongs to a home or a store, which keeps its %s there; name another folder", client.ErrBadInput, dir, name)
+	if name := home.OwnName(dir, home.IsHome); name != "" {
+		return fmt.Errorf("%w: %s belongs to a home, which keeps its %s there; name another folder", client.ErrBadInput, dir, name)
 	}
 	start, err := f.Lookup(ctx, path.Clean("/"+o.Path))
 	if err != nil {
@@ -78,6 +77,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	defer root.Close()
 	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind)}
 	r.target = home.RealPath(dir)
+	r.targetIsHome = home.IsHome(r.target)
 	r.network, r.hangUp = context.WithCancelCause(r.files.ctx)
 	defer r.hangUp(nil)
 	if err := r.files.finish(r.all(r.network, start)); err != nil {
@@ -100,7 +100,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 var (
 	errInTheWay = errors.New("something of another kind has that name; move it away")
 	errKey      = fmt.Errorf("it is a secret key, and is never replaced: %w", errInTheWay)
-	errHome     = errors.New("a home or a store keeps its secret key or another of its own files under that name; restore this path into another folder")
+	errHome     = errors.New("a home keeps its secret key or another of its own files under that name; restore this path into another folder")
 	errUnfit    = errors.New("this disk cannot hold a link, such a name, or so large a file; use another disk")
 	errTwin     = errors.New("the folder has that name in another case or spelling too, and this disk may not tell the two apart; use another disk, or restore this path alone into another folder")
 )
@@ -117,8 +117,8 @@ type restorer struct {
 	pack     []Entry                 // files of one pack, which will be fetched once for them all
 	unlisted bool                    // a part of the index is missing, and with it perhaps the folders of later entries
 
-	target      string                 // the path of root
-	targetKeeps func(name string) bool // as in enteredDir
+	target       string // the path of root
+	targetIsHome bool
 
 	probed, normalizing bool // whether the disk has been asked if it ignores how accents are written, and what it said
 
@@ -147,8 +147,8 @@ type enteredDir struct {
 	name     string
 	perm     fs.FileMode
 	modified time.Time
-	found    bool                   // it was there already, and only leads to what is restored
-	keeps    func(name string) bool // nil unless it was a home or a store before anything was restored into it
+	found    bool // it was there already, and only leads to what is restored
+	isHome   bool // it was one before anything was restored into it
 }
 
 func (d *enteredDir) path() string {
@@ -208,10 +208,6 @@ func (r *restorer) unlessRefused(err error) error {
 
 // all restores start, the folders that lead to it, and everything below it.
 func (r *restorer) all(ctx context.Context, start Entry) error {
-	var err error
-	if r.targetKeeps, err = r.reserved(""); err != nil {
-		return err
-	}
 	r.sweep(".")
 	visit := r.entry
 	if start.Path == "" {
@@ -372,7 +368,7 @@ func (r *restorer) claim(e Entry) (added [][8]byte, _ error) {
 // checkName refuses a path whose last name the disk may read as empty. Such an entry would spoil its whole folder.
 // It also refuses one of a home's own names, whether or not the home has that file yet.
 func (r *restorer) checkName(path string) error {
-	if keeps := r.keeps(parent(path)); keeps != nil && keeps(decodeLoosely(filepath.Base(path))) {
+	if r.isHome(parent(path)) && home.Keeps(decodeLoosely(filepath.Base(path))) {
 		return fmt.Errorf("restore %q: %w", path, errHome)
 	}
 	if decoded := decodeLoosely(path); decoded != path && (decoded == "" || strings.HasSuffix(decoded, "/")) {
@@ -383,22 +379,12 @@ func (r *restorer) checkName(path string) error {
 	return nil
 }
 
-func (r *restorer) keeps(dir string) func(name string) bool {
+func (r *restorer) isHome(dir string) bool {
 	if dir == "" {
-		return r.targetKeeps
-	} else if d := r.entered[keyOf(dir)]; d != nil {
-		return d.keeps
+		return r.targetIsHome
 	}
-	return nil
-}
-
-// reserved is [home.Reserved] for a folder below the target. What an earlier restore of this folder has put there makes no home.
-func (r *restorer) reserved(dir string) (func(name string) bool, error) {
-	return home.Reserved(filepath.Join(r.target, dir), func(trace string) (bool, error) {
-		at := path.Join(dir, trace)
-		e, err := r.folder.find(r.network, at)
-		return e.Path == at, err
-	})
+	d := r.entered[keyOf(dir)]
+	return d != nil && d.isHome
 }
 
 // blur drops from a path what the disk may ignore: case, dots and spaces at the end of a name, and how accents are written.
@@ -629,11 +615,7 @@ func (r *restorer) passThrough(e Entry) error {
 
 // enter makes sure of a folder that we can write in, and notes the attributes that it is to get in the end.
 func (r *restorer) enter(e Entry) error {
-	keeps, err := r.reserved(e.Path)
-	if err != nil {
-		return fmt.Errorf("restore %q: %w", e.Path, err)
-	}
-	d := &enteredDir{r.entered[keyOf(parent(e.Path))], strings.Clone(e.Name()), e.Perm, e.Modified, false, keeps}
+	d := &enteredDir{r.entered[keyOf(parent(e.Path))], strings.Clone(e.Name()), e.Perm, e.Modified, false, home.IsHome(filepath.Join(r.target, e.Path))}
 	if d.in == nil && parent(e.Path) != "" {
 		return fmt.Errorf("%w: %q is not in a folder", ErrFormat, e.Path)
 	} else if r.entered[keyOf(e.Path)] == nil && int64(len(r.entered)) >= r.folder.FoldersAndLinks {

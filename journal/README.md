@@ -106,6 +106,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
 - [archive-763](bugs/archive-763.md): A mirror of `:webdav:NAME/PATH` can switch to another folder
 - [archive-764](bugs/archive-764.md): `wget -r -c` takes an older listing of the same length for the newest
+- [archive-765](bugs/archive-765.md): `restore` can replace the files of a home whose key is not in sight
 - [archive-766](bugs/archive-766.md): On an overlay over tmpfs, `add` misses another user's mapping
 - [archive-770](bugs/archive-770.md): Near its quota, an `add` that has lost its line takes 75 s to fail
 
@@ -320,7 +321,6 @@ These were fixed after `df229703`:
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside
 - [archive-640](bugs/archive-640.md): `restore` replaced a home's own files
-- [archive-765](bugs/archive-765.md): `restore` replaced the files of a home whose key was not in sight
 - [archive-641](bugs/archive-641.md): Three slips in a path still destroyed data
 - [archive-642](bugs/archive-642.md): With every peer dead, `restore` waited out each chunk
 - [archive-643](bugs/archive-643.md): After `key` or a failed `register`, a home that was not mounted read as empty

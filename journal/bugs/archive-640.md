@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Both use one list of names. `restore` notes whether a folder is a client's, a peer's or a steward's home before it writes there. If so, it names and leaves out every entry with one of those names, and exits with 1. A target inside `store`, `grants` or the like exits with 2.
 
-**Cost.** A backup of a home's files must be restored into a folder that has no key. A home that had lost its key, and a store on another disk, were not protected until [archive-765](archive-765.md).
+**Cost.** A backup of a home's files must be restored into a folder that has no key. A home is known by its key, and `up`'s folder by its layout, so one that has lost it is not protected. Nor is a store on another disk, if it is named by a path that does not pass through the home.
 
 **Test.** `TestARestoreLeavesAHomesOwnFilesAlone` and `TestAnotherProgramsKeyMakesNoHome` in `archive`.

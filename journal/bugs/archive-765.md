@@ -1,16 +1,17 @@
-# archive-765: `restore` replaced the files of a home whose key was not in sight
+# archive-765: `restore` can replace the files of a home whose key is not in sight
 
-Status: fixed.
+Status: open.
 
 **Found by.** It was admitted with [archive-640](archive-640.md).
 
 **How it showed.** A restore replaced `floors` in a home that had lost its key, and a file of a store on another disk that was named by its own path.
 
-**Cause.** A home was known only by its key. A stored backup of a home has no key either, so its other files could not simply make a home: a restore of that backup could then not be resumed or repeated.
+**Cause.** A home is known by its key.
 
-**Fix.** A home is also known by the traces of its key, beside `has-floors` or a genesis, and a store by the segments of its log. Their own names are left out, unless no daemon runs there and the stored folder has each of those traces in that place. A segment's name is random, so one store's backup never passes for another's.
+**Fix.** None was tried. A stored backup of a home has no key either. If its other files made a home, a restore of that backup could not be resumed or repeated.
 
-**Cost.** A backup does not go over a copy of another of its revisions that has a trace which it lacks, such as a segment that was compacted since. It needs a new folder.
-A stopped home without a key cannot be told from a copy of a backup that has all its traces, so such a backup does go over it, even another home's. So does a stopped store's own backup, if it has every segment.
+One was built in `20f0755c`, and taken out before any release. It knew a home or a store by its other files, unless the folder that was being restored had those too. An independent test found that it refused ordinary folders with a genesis file and `grants`, that it stopped a resumed restore which lacked one page of its index, and that it refused repeated restores of some backups. One home's backup still went over another's keyless home, since the two look alike.
 
-**Test.** `TestARestoreLeavesAHomesFilesAloneWhereNoKeyIsInSight`, `TestAStoreTakesNoFileOfAnothersBackupButMayShareItsDisk` and `TestARestoreOfAHomesBackupCanBeResumedAndRepeated` in `archive`. The first had an empty folder for its store, and a name that no store uses. It now has a real store.
+**Cost.** None.
+
+**Test.** `TestARestoreLeavesAHomesFilesAloneWhereNoKeyIsInSight` in `archive`.

@@ -41,14 +41,10 @@ func IsHome(dir string) bool {
 
 // OwnName returns which of a home's own files or folders a path leads to or into, if any.
 func OwnName(path string, isHome func(dir string) bool) string {
-	return ownName(path, func(dir, name string) bool { return Keeps(name) && isHome(dir) })
-}
-
-func ownName(path string, keeps func(dir, name string) bool) string {
 	typed, _ := filepath.Abs(path) // a store may be a link to another disk
 	for _, path := range []string{RealPath(path), typed} {
 		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
-			if name := filepath.Base(path); keeps(filepath.Dir(path), name) {
+			if name := filepath.Base(path); Keeps(name) && isHome(filepath.Dir(path)) {
 				return name
 			}
 		}
