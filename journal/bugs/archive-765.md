@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** A home is known by its key.
 
-**Fix.** None was tried. A stored backup of a home has no key either. If its other files made a home, a restore of that backup could not be resumed or repeated.
+**Fix.** A stored backup of a home has no key either. If its other files made a home, a restore of that backup could not be resumed or repeated.
 
 One was built in `20f0755c`, and taken out before any release. It knew a home or a store by its other files, unless the folder that was being restored had those too. An independent test found that it refused ordinary folders with a genesis file and `grants`, that it stopped a resumed restore which lacked one page of its index, and that it refused repeated restores of some backups. One home's backup still went over another's keyless home, since the two look alike.
 

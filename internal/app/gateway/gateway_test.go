@@ -52,7 +52,7 @@ func TestIdleConnectionsShutNobodyOut(t *testing.T) {
 func TestARequestThatIsWaitingWhenItsDeadlineIsNoticedIsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		conn := &conn{Conn: far}
+		conn := &conn{Conn: far, crowded: new(atomic.Bool)}
 		conn.SetReadDeadline(time.Now().Add(time.Second))
 		go fmt.Fprint(near, "GET")
 		time.Sleep(time.Minute)

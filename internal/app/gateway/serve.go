@@ -41,6 +41,8 @@ const (
 	writeRetry = time.Second
 	// maxBehind lets a reader make up for a long pause, and still leaves a slow one over strangerLimit after any one write.
 	maxBehind = 2 * strangerLimit
+	// maxBehindWithRoom is what one write passes on to the next while nobody waits, so that an old pause cuts nobody off.
+	maxBehindWithRoom = strangerLimit / 2
 )
 
 // A Server serves HTTP within limits that strangers cannot cheaply use up. The zero Server will do.
@@ -125,7 +127,8 @@ type conn struct {
 	newSince, idleSince, behindSince atomic.Int64
 	gathered                         atomic.Pointer[bytes.Buffer] // if set, it takes what is written
 
-	behind atomic.Int64 // by how many nanoseconds the waits for the present reply have exceeded what its bytes allow
+	crowded *atomic.Bool // its listener's
+	behind  atomic.Int64 // by how many nanoseconds the waits for the present reply have exceeded what its bytes allow
 }
 
 type connKey struct{}
@@ -202,6 +205,9 @@ func (c *conn) Write(b []byte) (written int, _ error) {
 		return buffer.Write(b)
 	}
 	defer c.behindSince.Store(0)
+	if !c.crowded.Load() {
+		c.behind.Store(min(c.behind.Load(), int64(maxBehindWithRoom)))
+	}
 	began := time.Now()
 	for now := began; ; {
 		since := now.Add(-time.Duration(c.behind.Load()))
@@ -247,6 +253,7 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) admit(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	c.crowded = &l.crowded
 	from, _ := netip.ParseAddrPort(c.RemoteAddr().String())
 	if prefix, public := site.Of(from.Addr()); public && l.perAddress > 0 {
 		if l.bySite[prefix] >= l.perAddress {

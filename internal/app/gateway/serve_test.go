@@ -113,6 +113,32 @@ func TestAFullServerGoesByAReadersPaceWhateverTheKernelBuffers(t *testing.T) {
 	}
 }
 
+func TestAPauseWhileThereWasRoomDoesNotCutOffAReaderThatKeepsPace(t *testing.T) {
+	const pause, perSecond = 40 * time.Second, 150_000
+	for _, piece := range []int{16 << 10, proof.MaxBlockBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			l, served, _ := fullListener()
+			began := time.Now()
+			var other *conn
+			for c := range l.open {
+				if c != served {
+					other = c
+				}
+			}
+			l.track(other, http.StateClosed) // there is room until it is back
+			served.Conn = &socket{Conn: served.Conn, read: func() int { return int(max(time.Since(began)-pause, 0).Seconds() * perSecond) }}
+			time.AfterFunc(pause+10*time.Second, func() { l.admit(other) })
+			for b := make([]byte, piece); time.Since(began) < 5*time.Minute; {
+				if _, err := served.Write(b); err != nil {
+					t.Errorf("writes of %d bytes give %v after %v", piece, err, time.Since(began))
+					break
+				}
+			}
+			l.track(served, http.StateClosed)
+		})
+	}
+}
+
 // fullListener returns a listener that has no room, with both ends of one of its connections.
 func fullListener() (l *listener, served *conn, reader net.Conn) {
 	l = &listener{open: make(map[*conn]struct{}), bySite: make(map[netip.Prefix]int), shed: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "shed"}, []string{"cause"})}
