@@ -8,7 +8,8 @@ Status: open.
 
 **Cause.** A member judges a cache by its answer to being recruited. Only readers see its pieces, and they have no message with which to report it.
 
-**Fix.** None has been tried. A reader's word would let anybody have sound caches dropped. A member could sample its caches, but a liar can tell a member from a reader.
+**Fix.** None has been tried. A reader's word would let anybody have sound caches dropped. A member could sample its caches, but a liar can tell a member from a reader. A sample would also make a cache fetch a piece that no reader wants, which a crowd of queries alone must not bring about.
+A reader that caches have lied to could ask the members with `ForCache`, which they never redirect. That might end the refusals, but would put a whole crowd on the members' uplinks, and the liars would still be named.
 
 **Cost.** None.
 
