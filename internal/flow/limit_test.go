@@ -325,9 +325,9 @@ func TestAFewLargeReadsAmongSmallOnesKeepTheirTurns(t *testing.T) {
 	for range 256 {
 		r.call()
 	}
-	for i, j := range r.running[:16] {
-		if !r.Weigh(*j.turn, proof.MaxBlockBytes) || !r.Weigh(*j.turn, proof.MaxBlockBytes) {
-			t.Errorf("large read %d must begin again", i)
+	for i, j := range slices.Repeat(r.running[:16], 2) { // a read may tell its size again
+		if !r.Weigh(*j.turn, proof.MaxBlockBytes) {
+			t.Errorf("large read %d must begin again", i%16)
 		}
 	}
 }
