@@ -24,7 +24,7 @@ type lodging struct {
 }
 
 // mayDecide reports whether a transaction is of a kind that needs lodging. A new council
-// has an epoch of its own, and a new level begins with one, which must not be hurried.
+// has an epoch of its own, and a raise of the level must not be hurried, so it is lodged only once it has taken effect.
 func mayDecide(body record.Body) bool {
 	if vote, ok := body.(*record.Vote); ok {
 		return vote.Motion.Action != record.Nominate && vote.Motion.Action != record.RaiseLevel
@@ -40,6 +40,12 @@ func (g *lodging) note(l *ledger.State, body record.Body) {
 	if vote, ok := body.(*record.Vote); !ok || !slices.ContainsFunc(l.Motions(), func(m record.OpenMotion) bool { return m.ID() == vote.Motion.ID() }) {
 		g.due.Store(uint64(l.Status().Epoch) + 1)
 	}
+}
+
+// noteRise is told of the ledger's levels when one has just come into force. In an idle network, its first epoch would never be made.
+func (g *lodging) noteRise(levels record.Levels) {
+	g.due.Store(uint64(levels.From))
+	g.wake.raise()
 }
 
 // keepLodged tries once in a lease, for as long as the last decision is not lodged.

@@ -61,6 +61,36 @@ func TestAPeerGivesAwayBackupsFromBeforeAnOperatorsDecision(t *testing.T) {
 	}
 }
 
+// As above, nothing else makes an epoch.
+func TestAPeerGivesAwayBackupsFromBeforeTheLevelRose(t *testing.T) {
+	slow.Test(t)
+	n, dir := newNetwork(t, func(g *proof.Genesis) { g.Rules = int(record.Level5) }), t.TempDir()
+	first := n.stewards[0]
+	n.start(n.stewards...)
+	n.runOnePeer(dir)
+	restore := n.backUpAll(n.stewards)
+	before := n.status(first).Epoch
+	for _, d := range n.stewards[:3] {
+		n.eventually("vote", func() error {
+			_, err := council.Vote(rpc.NewLink(n.Context(), n.client), n.verifier, d.identity, &record.Vote{Motion: record.Motion{Action: record.RaiseLevel, Level: record.Level6}})
+			return err
+		})
+	}
+	n.eventually("lodge an epoch of the new level", func() error {
+		v := proof.NewVerifier(n.genesis, 1)
+		if _, err := home.OpenWitness(dir, v); err != nil || v.HighestEpoch() <= before {
+			return errors.Join(err, errors.New("the peer has none"))
+		}
+		return nil
+	})
+	n.stopAll()
+	restore(n.stewards...)
+	log := first.transcribe()
+	n.launchUntilAHeartbeat(first)
+	n.launch(n.stewards[1:]...)
+	n.eventually("say what is wrong", func() error { return log.has("older than an epoch that others hold") })
+}
+
 func (n *network) launchUntilAHeartbeat(d *daemon) {
 	heard := make(chan struct{})
 	hear := sync.OnceFunc(func() { close(heard) })

@@ -93,6 +93,9 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 	r.mu.Lock()
 	levels := r.state.Levels()
 	r.state.Begin(b.Time)
+	if risen := r.state.Levels(); risen.Now != levels.Now {
+		m.lodging.noteRise(risen)
+	}
 	for i, tx := range txs {
 		if errs[i] == nil {
 			errs[i] = r.state.Apply(tx)
