@@ -69,6 +69,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
 - [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
 - [store-940](bugs/store-940.md): Writes at the same moment, or beside a prune, can take a collection past its limit in one cohort
+- [store-944](bugs/store-944.md): A failed sync whose records cannot be read back keeps synced revisions from being served
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
@@ -319,6 +320,9 @@ These were fixed after `df229703`:
 - [store-912](bugs/store-912.md): A peer does not wait for a disk that lay over another mount
 - [repair-853](bugs/repair-853.md): Newcomers that fill their seats slowly report each other for omissions
 - [store-850](bugs/store-850.md): A collection can pass its limit in one cohort by up to 4 MiB
+- [store-941](bugs/store-941.md): After one failed sync a member could not hand its term over
+- [store-942](bugs/store-942.md): After a failed sync a store did not serve revisions that it had synced
+- [store-943](bugs/store-943.md): A disk that hung while its peer saved a route was never found hung
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside
 - [archive-640](bugs/archive-640.md): `restore` replaced a home's own files

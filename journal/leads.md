@@ -58,5 +58,5 @@ At 10 s two peers left or were killed, and two joined. From 11 or 18 s, twelve p
 
 The checker found no violation, every saved revision was read back, and repair ended in every run. Misses had all but ceased within 15 s of the end of the starving.
 
-**After a kill, the newcomers did not fill their seats until the load had ended,** with or without starving. The likely cause is that repair falls to a twentieth of a processor while live requests are late. We did not trace it.
+After a kill, the newcomers did not fill their seats until the load had ended, with or without starving.
 In the third run the two newcomers also filed false findings against each other, which is [repair-853](bugs/repair-853.md), fixed.

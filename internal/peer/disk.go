@@ -55,6 +55,7 @@ func (p *Peer) watchDisk() *diskWatch {
 }
 
 func (w *diskWatch) look() {
+	defer w.store.Beside()()
 	defer w.noteMark()
 	defer w.saveFindings()
 	if recoveries := w.store.Recoveries(); recoveries != w.recoveries {
@@ -101,6 +102,11 @@ func (p *Peer) watchHealth(ctx context.Context) {
 func (p *Peer) reportDisk(detail string) {
 	p.findings.Report(p.config.Now(), findings.Finding{Kind: findings.Corruption, Peer: p.ID(), Detail: detail})
 	p.config.Log.Warn("finding", "kind", findings.Corruption, "detail", detail)
+}
+
+func (p *Peer) syncFindings() error {
+	defer p.store.Beside()()
+	return p.findings.Sync()
 }
 
 func (w *diskWatch) report(detail string) {

@@ -180,9 +180,9 @@ func (p *Peer) assemble(invitation *record.Token) {
 		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: p.capacity, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
-		AsStranger: p.asStranger, SaveFindings: p.findings.Sync, SaveEpochs: p.saveWitness, Release: release.Name(), MarkLost: p.markLost,
+		AsStranger: p.asStranger, SaveFindings: p.syncFindings, SaveEpochs: p.saveWitness, Release: release.Name(), MarkLost: p.markLost,
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
-			return routefile.Save(home.DirectoryPath(c.Dir), p.verifier, &savedRoutes{routes, *saved})
+			return p.saveRoutes(&savedRoutes{routes, *saved})
 		},
 	})
 	p.member, p.repairer, p.agent = p.protocol.Member, p.protocol.Repairer, p.protocol.Agent
@@ -190,6 +190,11 @@ func (p *Peer) assemble(invitation *record.Token) {
 		p.agent.Restore(saved.routes, &saved.directory)
 	}
 	p.hot = p.newHot()
+}
+
+func (p *Peer) saveRoutes(routes codec.Value) error {
+	defer p.store.Beside()()
+	return routefile.Save(home.DirectoryPath(p.config.Dir), p.verifier, routes)
 }
 
 // savedRoutes is what lets a peer that restarts find the others, and show readers the way, with no steward.

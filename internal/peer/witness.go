@@ -23,6 +23,7 @@ func (p *Peer) keepWitness() {
 
 // saveWitness saves the successions and epochs that this peer shows the stewards, and reports any two of one number.
 func (p *Peer) saveWitness() error {
+	defer p.store.Beside()()
 	p.witnessing.Lock()
 	defer p.witnessing.Unlock()
 	councilErr := p.councils.Save()

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** After a failed sync, such a read is `ErrUnreadable`, and changes nothing. A restart finds the originals.
 
-**Cost.** Those revisions are not served until the peer is restarted, which a failed sync calls for anyway.
+**Cost.** Those revisions were not served until the peer was restarted, until [store-942](store-942.md).
 
 **Test.** `TestAFailedSyncDuringCompactionIsNotTakenForDamage` in `internal/storage/store`.

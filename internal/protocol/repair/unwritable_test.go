@@ -13,6 +13,7 @@ import (
 var spoilDisks = map[string]func(*peer, revision){
 	"failed sync": func(p *peer, r revision) {
 		must(p.Accept(r.proof, r.bytes))
+		p.disk.ForgetWhatSyncsFail()
 		p.disk.FailSyncs(syscall.EIO)
 		_ = p.store.Sync()
 		p.disk.FailSyncs(nil)

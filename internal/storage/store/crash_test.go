@@ -251,6 +251,7 @@ func TestAFailedSyncDuringCompactionIsNotTakenForDamage(t *testing.T) {
 	for range 3 {
 		check(r.write(w.commit(fmt.Sprint(w.random.Uint64()), 1, 8000)))
 	}
+	r.disk.ForgetWhatSyncsFail()
 	r.disk.FailSyncs(syscall.EIO)
 	wantError(t, r.settle(), seglog.ErrSync)
 	equal(t, "being full", r.Full(), true)

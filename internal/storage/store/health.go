@@ -44,7 +44,7 @@ func (h Health) String() string {
 func (s *Store) Health() Health {
 	longCalls, theirTicks := s.calls.lately()
 	switch waited := s.calls.longest(); {
-	case waited >= hungTicks:
+	case max(waited, s.besides.longest()) >= hungTicks:
 		return Hung
 	case s.blind.Load():
 		return Unreadable
@@ -69,6 +69,7 @@ func (s *Store) lesserFault() Health {
 // It returns the store's gravest fault, or else its health. That is at least Flawed if a read has failed since the last call.
 func (s *Store) Watch() Health {
 	s.calls.tick()
+	s.besides.tick()
 	health := s.Health()
 	if fault := s.lesserFault(); health == Slow && fault != Sound { // slowness is no fault, and must hide none
 		health = fault
@@ -77,4 +78,11 @@ func (s *Store) Watch() Health {
 		return max(health, Flawed)
 	}
 	return health
+}
+
+// Beside counts a write to a file outside the store, without which its peer cannot go on, until the result is called.
+// That may take several calls to the disk, so it can make the store Hung, but not Slow.
+func (s *Store) Beside() (ended func()) {
+	group := s.besides.begin()
+	return func() { group.Add(-1) }
 }

@@ -154,6 +154,7 @@ type Store struct {
 	recoveries atomic.Uint64
 	blind      atomic.Bool // as upkeep last found readsNothing
 	calls      diskCalls
+	besides    diskCalls // see Beside
 	failed     failedReads
 	saving     atomic.Bool                // a checkpoint has been started in the background
 	marked     atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock

@@ -85,6 +85,21 @@ type segment struct {
 	number uint32
 	marker uint64
 	size   atomic.Uint32
+	cut    atomic.Pointer[tail] // what a failed sync has had cut off the file
+}
+
+// A tail is the end of a segment, in memory.
+type tail struct {
+	offset uint32
+	bytes  []byte
+}
+
+// read fills buf with the bytes at e, if the tail has them whole.
+func (t *tail) read(e Extent, buf []byte) bool {
+	if t == nil || e.Offset < t.offset || int(e.Offset-t.offset) > len(t.bytes) {
+		return false
+	}
+	return copy(buf, t.bytes[e.Offset-t.offset:]) == len(buf) && checksum(buf) == e.CRC
 }
 
 func (s *segment) at(offset uint32) Position { return Position{s.number, offset, s.marker} }
@@ -253,6 +268,9 @@ func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
 	}
 	buf = buf[:e.Length]
 	if n, err := s.ReadAt(buf, int64(e.Offset)); n < len(buf) {
+		if s.cut.Load().read(e, buf) {
+			return buf, nil
+		}
 		l.suspect.Store(s.number)
 		kind := ErrUnreadable
 		if err == io.EOF && !errors.Is(l.Err(), ErrSync) { // after a failed sync the log has cut the file short itself
@@ -398,9 +416,14 @@ func (s *segment) flush(end Position) error {
 
 // fail stops the log for good. It also cuts off what a failed sync left in
 // doubt, which a restart would otherwise find in the system's cache and trust.
+// Those records stay readable, like any that await a sync, since the index has let them take the place of durable ones.
 func (l *Log) fail(err error) error {
 	if s := l.last(); errors.Is(err, ErrSync) && s.number == l.Synced().Segment {
-		err = errors.Join(err, s.Truncate(int64(l.Synced().Offset)))
+		from := l.Synced().Offset
+		doubtful := make([]byte, s.size.Load()-from)
+		n, _ := s.ReadAt(doubtful, int64(from)) // what the system has dropped already stays unreadable
+		s.cut.Store(&tail{from, doubtful[:n]})
+		err = errors.Join(err, s.Truncate(int64(from)))
 	}
 	if errors.Is(err, ErrSync) && l.OnFailedSync != nil {
 		l.OnFailedSync(err)

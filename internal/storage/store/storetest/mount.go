@@ -184,6 +184,8 @@ func (h handle) Sync() error {
 	return h.write(func(d *Disk) error {
 		if data := d.files[h.name].data; d.syncError == nil {
 			d.files[h.name] = file{data, len(data)}
+		} else if synced := d.files[h.name].synced; d.forgets {
+			d.files[h.name] = file{slices.Concat(data[:synced], make([]byte, len(data)-synced)), synced}
 		}
 		return d.syncError
 	})

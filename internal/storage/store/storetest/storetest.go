@@ -28,6 +28,7 @@ type Disk struct {
 	mounted    *mount // the one user that has not crashed or closed
 	fuse       int    // if positive, the writes left before power fails, plus one
 	syncError  error
+	forgets    bool // a failed sync leaves zeros in place of what it was to save
 	writeError error
 	readError  func(file string, offset int64, n int) error
 	indexError func() error
@@ -97,6 +98,9 @@ func (d *Disk) FailAfter(n int) { d.edit(func() { d.fuse = n + 1 }) }
 
 // FailSyncs makes every sync return err, or work again if err is nil.
 func (d *Disk) FailSyncs(err error) { d.edit(func() { d.syncError = err }) }
+
+// ForgetWhatSyncsFail makes a failed sync drop what it was to save from the system's cache too, so that zeros are read there.
+func (d *Disk) ForgetWhatSyncsFail() { d.edit(func() { d.forgets = true }) }
 
 // FailWrites makes every write to the log return err, or work again if err is nil.
 func (d *Disk) FailWrites(err error) { d.edit(func() { d.writeError = err }) }
