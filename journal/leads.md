@@ -60,3 +60,18 @@ The checker found no violation, every saved revision was read back, and repair e
 
 After a kill, the newcomers did not fill their seats until the load had ended, with or without starving.
 In the third run the two newcomers also filed false findings against each other, which is [repair-853](bugs/repair-853.md), fixed.
+
+### Why the newcomers were slow
+
+It is the pacer at its minimum, and breaks no promise: P5 lets repair be late, and it ends under the load, as P50 requires.
+A build that logged the pacer showed a newcomer's share at a twentieth from ten seconds after the kill. Work is timed by the clock, and on the full cores one step of a handover took 8 to 17 ms. So it made about five steps a second, of at most 24 proofs each, for eight seats.
+
+We ran the unstarved scenario again with `until_repaired`, so that the load went on until repair had ended. Other work shared the machine, though not the four cores.
+
+| programs | reads and writes a second | repair took, s, in each run |
+|---|---|---|
+| after `16b57e0d` | 600 and 100 | 96, 106 |
+| `df229703` | 600 and 100 | 55, 96 |
+| after `16b57e0d` | 200 and 30 | 20 |
+
+No call missed, and the checker found no violation. With a load of 70 s, while another job loaded the same cores, `16b57e0d` took 79 s and `df229703` 89. So the release has the same behaviour, and these few runs cannot show whether it is faster.

@@ -8,8 +8,10 @@ Status: open. Listed as `K31`.
 
 **Cause.** `grace.patient` begins the wait for every member again at a later term, if no copy has gone since the wait ended. Each restart of a member brings a term.
 
-**Fix.** None has been built. A holder cannot tell whether a wait in which nothing went gave the honest members a chance: they may have been full, or their term not open. If it stopped waiting, five liars' receipts could take the last copy while the other two were briefly away. A slow `leave` is the lesser harm.
+**Fix.** None that is safe. A holder cannot tell whether a wait in which nothing went gave the honest members a chance: they may have been full, or their term not open.
+
+We built a holder that begins the wait again only once, which passes the marked test. But after members had been full through three terms, it gave up the last copy on five receipts while the other two were briefly away. That widens [repair-471](repair-471.md), so it was not kept. A slow `leave` is the lesser harm.
 
 **Cost.** None.
 
-**Test.** `TestNewTermsDoNotKeepRestartingALeaversWait` in `internal/protocol/repair`.
+**Test.** `TestNewTermsDoNotKeepRestartingALeaversWait` in `internal/protocol/repair` is marked. `TestEveryWaitInWhichNothingCouldGoIsGivenAgainToALaterTerm` fails for the fix that was tried.

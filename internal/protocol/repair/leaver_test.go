@@ -27,3 +27,23 @@ func TestNewTermsDoNotKeepRestartingALeaversWait(t *testing.T) {
 		t.Errorf("the wait has begun again %d times", restarts)
 	}
 }
+
+// The same members are full through several waits, each in a term of its own. In the next term five lie, and two are away for a little.
+func TestEveryWaitInWhichNothingCouldGoIsGivenAgainToALaterTerm(t *testing.T) {
+	w, old := newWorld(t)
+	holder, saved, grace := old[0], w.commit("atlas", 1, 100, old[0]), w.Genesis.Timing.Release.Std()
+	members := w.rotate()
+	refuseOffers(members)
+	for range 3 {
+		w.run(5*grace, release)
+		w.rotate(members...)
+	}
+	for _, away := range []bool{true, false} {
+		for i, p := range members {
+			p.lie, p.dead = nil, away && i >= 5
+		}
+		w.run(grace/2, release)
+	}
+	holder.wantProofs(0)
+	w.wantHeld(members[5:], saved)
+}
