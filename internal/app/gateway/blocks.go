@@ -235,7 +235,7 @@ func judge(ctx context.Context, c getter, name string, hasMatch bool, match, non
 			newest, err = left, why
 		}
 	}
-	absent := errors.Is(err, client.ErrAbsent)
+	absent, marks := errors.Is(err, client.ErrAbsent), client.CaveatOf(err)
 	tombstone, deleted := errors.AsType[client.Tombstone](err)
 	meets := func(r proof.Revision) bool {
 		return (!hasMatch || listed(match, etag(r))) && !listed(noneMatch, etag(r)) && !listed(noneMatch, "W/"+etag(r))
@@ -247,14 +247,14 @@ func judge(ctx context.Context, c getter, name string, hasMatch bool, match, non
 	case absent && hasMatch && deleted && meets(tombstone.Revision):
 		return client.PutOptions{IfRevision: tombstone.Revision}, nil
 	case absent && hasMatch:
-		return client.PutOptions{}, fmt.Errorf("%w: there is no such block", client.ErrConflict)
+		return client.PutOptions{}, marks.Qualify(fmt.Errorf("%w: there is no such block", client.ErrConflict))
 	case absent:
 		return client.PutOptions{IfAbsent: true}, nil
 	case err != nil:
 		return client.PutOptions{}, err
 	}
 	if !meets(newest.Revision) {
-		return client.PutOptions{}, fmt.Errorf("%w: the newest revision is %v", client.ErrConflict, newest.Revision)
+		return client.PutOptions{}, newest.Caveat(client.GetOptions{}).Qualify(fmt.Errorf("%w: the newest revision is %v", client.ErrConflict, newest.Revision))
 	}
 	return client.PutOptions{IfRevision: newest.Revision}, nil
 }

@@ -27,3 +27,30 @@ func TestAStarIsJudgedByWhatIsLeftOnceAGapIsWrittenOff(t *testing.T) {
 		}
 	}
 }
+
+// hiddenByGap is a block of which a gap has left nothing.
+type hiddenByGap struct{}
+
+func (hiddenByGap) Get(_ context.Context, _ string, o client.GetOptions) (*client.Block, error) {
+	if o.Strict {
+		return nil, errors.Join(client.ErrRefused, client.ErrGap)
+	}
+	return nil, errors.Join(client.ErrAbsent, client.ErrGap)
+}
+
+func TestAFailedConditionHasTheMarksOfWhatItWasJudgedBy(t *testing.T) {
+	revision := proof.Revision{Term: 1, Seq: 1}
+	for _, c := range []struct {
+		block getter
+		match string
+		want  client.Caveat
+	}{
+		{hiddenByGap{}, "*", client.Caveat{Gap: true}},
+		{&leftByGap{Revision: revision, Gap: true, Settled: true, Anchored: true}, `"1.2", "1.3"`, client.Caveat{Gap: true}},
+		{&leftByGap{Revision: revision, Gap: true, Settled: true, Forked: true}, `"1.2", "1.3"`, client.Caveat{Gap: true, Forked: true, Unanchored: true}},
+	} {
+		if _, err := judge(t.Context(), c.block, "deed", true, c.match, ""); !errors.Is(err, client.ErrConflict) || client.CaveatOf(err) != c.want {
+			t.Errorf("If-Match: %s gives %v, want a conflict with %#v", c.match, err, c.want)
+		}
+	}
+}
