@@ -23,7 +23,7 @@ type PutOptions struct {
 	// journal/gaps.md and journal/revocation.md.
 	IfRevision  proof.Revision // only if this is the newest revision
 	IfAbsent    bool           // only if the block has no revision, or is deleted
-	IfUnwritten bool           // with IfAbsent, not if it is deleted
+	IfUnwritten bool           // as IfAbsent, but not if it is deleted; IfRevision overrides it
 
 	// AcrossGap has the condition judged by what a gap has left, as after a write-off, and not refused. Of the writes that
 	// race in the gap at most one then succeeds, but it may cover a revision that the gap hides. It is off for that reason.
@@ -155,7 +155,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		rand.Read(change.ID[:])
 	}
 	change.Size, change.Content, change.Parent = uint32(len(data)), proof.ContentRoot(w.Bytes), floor
-	change.Conditional = o.IfAbsent || !o.IfRevision.IsZero()
+	change.Conditional = o.IfAbsent || o.IfUnwritten || !o.IfRevision.IsZero()
 	if change.Conditional {
 		change.Parent = o.IfRevision
 	}

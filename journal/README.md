@@ -343,6 +343,7 @@ These were fixed after `df229703`:
 - [archive-1001](bugs/archive-1001.md): `add` saved a disk's files as deleted if its mount point had become a link
 - [archive-1002](bugs/archive-1002.md): A gateway's token was published through a link, stdin or `PUT`
 - [archive-1003](bugs/archive-1003.md): The reading room kept its verdict when a receipt was replaced and chosen again
+- [client-1018](bugs/client-1018.md): `IfUnwritten` without `IfAbsent` wrote with no condition
 - [archive-1010](bugs/archive-1010.md): After a write-off, the 412 for `If-Match: *` or a list of tags lacked the gap
 - [archive-767](bugs/archive-767.md): `add` saved a disk that was unmounted during the upload as a deletion
 - [archive-768](bugs/archive-768.md): An `add` under a free name overlooked two kinds of rival
