@@ -103,6 +103,8 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-844](bugs/stewards-844.md): If two stewards of four lose their logs in mid-block while the other two have different locks, the ledger stops
 - [stewards-561](bugs/stewards-561.md): A lying steward can put more than one ration in a file of each other steward's log
 - [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
+- [archive-1011](bugs/archive-1011.md): `wget -r` skips a subfolder that a stored page names as something else
+- [archive-1013](bugs/archive-1013.md): `wget -r` cannot copy files with certain names
 - [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
 - [archive-763](bugs/archive-763.md): A mirror of `:webdav:NAME/PATH` can switch to another folder
 - [archive-764](bugs/archive-764.md): `wget -r -c` takes an older listing of the same length for the newest
@@ -343,6 +345,7 @@ These were fixed after `df229703`:
 - [archive-1001](bugs/archive-1001.md): `add` saved a disk's files as deleted if its mount point had become a link
 - [archive-1002](bugs/archive-1002.md): A gateway's token was published through a link, stdin or `PUT`
 - [archive-1003](bugs/archive-1003.md): The reading room kept its verdict when a receipt was replaced and chosen again
+- [archive-1012](bugs/archive-1012.md): `wget -r` saved `a%20b` as `a b`, over the file of that name
 - [client-1018](bugs/client-1018.md): `IfUnwritten` without `IfAbsent` wrote with no condition
 - [archive-1010](bugs/archive-1010.md): After a write-off, the 412 for `If-Match: *` or a list of tags lacked the gap
 - [archive-767](bugs/archive-767.md): `add` saved a disk that was unmounted during the upload as a deletion

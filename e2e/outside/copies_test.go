@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -153,6 +154,8 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 			}
 		}
 	})
+	t.Run("names have percent signs", func(t *testing.T) { namesHavePercentSigns(t, n) })
+	t.Run("a page names a folder as its feed", func(t *testing.T) { pageNamesAFolderAsItsFeed(t, n) })
 	t.Run("wget converts links", func(t *testing.T) {
 		n.addTree(t, texts{"a.html": `<a href="a%20b/index.html">b</a><a href="c/">c</a>`, "a b/index.html": "b", "c/index.html": "c"}.write(t), "linked")
 		dir := t.TempDir()
@@ -486,4 +489,70 @@ func TestWgetTakesNoOlderListingOfTheSameLengthForTheNewest(t *testing.T) {
 	if err := runCopier(argv...); err == nil && readTexts(t, dir)["a.txt"] != "x" {
 		t.Error("wget succeeds without the new file")
 	}
+}
+
+// documentedWget returns the command that the manual gives for a copy of a folder.
+func (n *network) documentedWget(t *testing.T, name, dir string) (argv []string) {
+	manual, err := os.ReadFile("../../docs/operating.md")
+	must(t, err)
+	for _, word := range strings.Fields(regexp.MustCompile(`(?m)^wget -r .*`).FindString(string(manual))) {
+		argv = append(argv, strings.NewReplacer("DIR", dir, "https://GATEWAY/files/COLLECTION/NAME", n.Gateway+n.files()+name).Replace(word))
+	}
+	return append([]string{"env", "LC_ALL=C.UTF-8"}, argv...)
+}
+
+// wantCopied fails the test unless that command succeeds, and copies just these files.
+func (n *network) wantCopied(t *testing.T, name string, files texts) {
+	t.Helper()
+	dir := t.TempDir()
+	n.addTree(t, files.write(t), name)
+	if err := runCopier(n.documentedWget(t, name, dir)...); err != nil {
+		t.Errorf("wget fails on %s: %v", name, err)
+	} else if got := readStored(t, dir); !maps.Equal(got, files) {
+		t.Errorf("wget succeeds on %s, and the copy has %.40q", name, got)
+	}
+}
+
+func pageNamesAFolderAsItsFeed(t *testing.T, n *network) {
+	n.wantCopied(t, "blog", texts{
+		"about.html": `<link rel="alternate" type="application/rss+xml" href="./comments/feed/">`, "comments/feed/index.xml": "<rss/>",
+	})
+}
+
+func TestWgetCopiesASiteHoweverItsPagesLinkToFolders(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.Open(t, "archive-1011", "(?s)wget succeeds on styled.*wget fails on slashless.*Is a directory") {
+		return
+	}
+	n := startNetwork(t, 7)
+	n.wantCopied(t, "styled", texts{"a.html": `<p style="background: url(b/c/)">`, "b/c/d": "d"})
+	n.wantCopied(t, "slashless", texts{"a.html": `<a href="docs">docs</a>`, "docs/b": "b"})
+}
+
+// wget must fail, and not save a file under another's name.
+func namesHavePercentSigns(t *testing.T, n *network) {
+	dir := t.TempDir()
+	want := texts{"a b": "final", "100%": "c", "d%2Fe": "d", "f%0Ag": "f", "h%20i/j": "j"}
+	files := texts{"a%20b": "draft", "10%cash": "k", "d%2fe": "l"}
+	maps.Copy(files, want)
+	n.addTree(t, files.write(t), "reports")
+	err := runCopier(n.documentedWget(t, "reports", dir)...)
+	if got := readStored(t, dir); err == nil || !strings.Contains(err.Error(), "409") || !maps.Equal(got, want) {
+		t.Errorf("the copy has %q, and wget ends with %v", got, err)
+	}
+	must(t, runCopier("wget", "-O", filepath.Join(dir, "a%20b"), n.Gateway+n.files()+"reports/a%2520b"))
+	if got := readTexts(t, dir)["a%20b"]; got != "draft" {
+		t.Errorf("the file holds %q when it is fetched alone", got)
+	}
+}
+
+func TestWgetCopiesFilesOfAnyName(t *testing.T) {
+	onlyIfLong(t)
+	if knownbug.Open(t, "archive-1013", "(?s)wget succeeds on control.*wget succeeds on long.*wget fails on percent") {
+		return
+	}
+	n := startNetwork(t, 7)
+	n.wantCopied(t, "control", texts{"a\tb": "a"})
+	n.wantCopied(t, "long", texts{strings.Repeat("a", 250): "a"})
+	n.wantCopied(t, "percent", texts{"a%20b": "a"})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"lanternpost.org/lanternpost/archive"
@@ -24,6 +25,20 @@ func isRclone(r *http.Request) bool {
 func mayBeRclone(r *http.Request) bool { return isRclone(r) || r.Referer() != "" }
 
 func isWget(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Wget/") }
+
+var (
+	percentEscape = regexp.MustCompile(`%[[:xdigit:]]{2}`)
+	// keptEscape matches those that wget writes back as they were: a control character or a slash, in capitals.
+	keptEscape = regexp.MustCompile(`%([01][0-9A-F]|2F|7F)`)
+
+	errMisnamed = errors.New("wget would decode the percent signs in this file's name, and could save it over another; fetch it with wget -O, or use rclone")
+)
+
+// wouldMisname reports whether wget has followed a link to a file whose name it decodes twice, as 1.20 to 1.25 all do.
+func wouldMisname(r *http.Request, name string) bool {
+	return strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.Referer() != "" &&
+		len(percentEscape.FindAllString(name, -1)) > len(keptEscape.FindAllString(name, -1))
+}
 
 // referred returns how many of a request's segments its Referer ends with, counted from the collection.
 func referred(r *http.Request, segments []string) int {

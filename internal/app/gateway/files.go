@@ -53,6 +53,8 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 		return err
 	} else if p.file.Kind == archive.Dir {
 		return serveDir(w, r, p.folder, p.file.Entry)
+	} else if wouldMisname(r, p.file.Name()) {
+		return errMisnamed
 	}
 	if t.revision.IsZero() && r.Method == http.MethodGet && (isRclone(r) || isWget(r)) {
 		if p, err = g.keepToVersion(w, r, segments, p); err != nil {

@@ -252,7 +252,7 @@ func status(err error) int {
 		return http.StatusGatewayTimeout
 	case is(client.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
-	case is(archive.ErrWouldReplace), is(errAmbiguous):
+	case is(archive.ErrWouldReplace), is(errAmbiguous), is(errMisnamed):
 		return http.StatusConflict
 	case is(client.ErrBadInput):
 		return http.StatusBadRequest
