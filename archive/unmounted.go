@@ -21,7 +21,7 @@ import (
 // A shortfall is what the last revision has, and a tree neither has nor excludes.
 type shortfall struct {
 	below   map[pathKey]bool // the folders that lack anything, at any depth
-	emptied []string         // the subfolders that lack some entries of their own, and have none of the others
+	emptied []string         // the folders that lack some entries of their own, and have none of the others
 }
 
 // compare reads a folder's index, and looks for each entry on disk. With an error, it returns what it has found so far.
@@ -33,7 +33,7 @@ func (t *diskTree) compare(ctx context.Context, last *Folder) (shortfall, error)
 	var dir string // the entries of one folder come together
 	var has, lacks, gone bool
 	endDir := func() {
-		if lacks && !has && dir != "" {
+		if lacks && !has {
 			s.emptied = append(s.emptied, dir)
 		}
 		for ; lacks && !s.below[keyOf(dir)]; dir = parent(dir) {
@@ -105,15 +105,17 @@ func (a *Archive) checkMounted(ctx context.Context, name string, b base, t *disk
 	if len(missing.below) == 0 && unread == nil {
 		return nil
 	}
+	mounts, err := a.mountsOf(ctx, &b.Manifest)
 	for _, dir := range missing.emptied {
-		if t.emptySince(dir, b.Date) {
+		// exFAT's FUSE driver leaves a folder's times alone when a file is moved out, so there a record outranks them.
+		cleared := len(mounts) > 0 && !slices.Contains(mounts, dir) && isFUSEDisk(t.onDisk(dir))
+		if dir != "" && !cleared && t.emptySince(dir, b.Date) {
 			return refuse(dir, "here is empty and older than that revision")
 		}
 	}
-	mounts, err := a.mountsOf(ctx, &b.Manifest)
 	if err != nil && len(missing.emptied) > 0 {
 		return fmt.Errorf("nothing was written, since %q has lost all its entries, and it is not known whether a disk was mounted there; try again, or give --replace: %w",
-			missing.emptied[0], err)
+			path.Join(".", missing.emptied[0]), err)
 	}
 	for _, dir := range mounts {
 		if !slices.Contains(t.mounts, dir) && (missing.below[keyOf(dir)] || unread != nil && !t.wouldExclude(Entry{Path: dir, Kind: Dir})) {

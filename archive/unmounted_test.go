@@ -151,18 +151,35 @@ func TestARecordOfMountsThatCannotBeReadIsNotTakenForNone(t *testing.T) {
 	add(t, a, dir, "tree")
 	unmount()
 	check(t, os.RemoveAll(dir+"/disk"))
-	a.chunks = troubled{collection: m, get: func(name string) error {
-		if strings.Contains(name, "/mounts/") {
-			return client.ErrRefused
-		}
-		return nil
-	}}
+	a.chunks = withoutMountRecords(m)
 	if _, err := a.Add(t.Context(), dir, "tree", AddOptions{}); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("it gives %v", err)
 	}
 	if f, err := a.Add(t.Context(), dir, "tree", AddOptions{Replace: true}); err != nil || f.MountsUnrecorded == nil {
 		t.Errorf("replacing gives %v, or reports no omission", err)
 	}
+}
+
+func TestARecordOfMountsThatCannotBeReadIsNotTakenForNoneAtTheTop(t *testing.T) {
+	a, m := newArchive()
+	dir := treeOf(t, "scans")
+	unmount := pretendMounted(t, dir)
+	add(t, a, dir, "tree")
+	unmount()
+	a.chunks = withoutMountRecords(m)
+	if _, err := a.Add(t.Context(), treeOf(t, "stray"), "tree", AddOptions{}); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+// withoutMountRecords refuses every read of a record of mounts.
+func withoutMountRecords(m *memory) troubled {
+	return troubled{collection: m, get: func(name string) error {
+		if strings.Contains(name, "/mounts/") {
+			return client.ErrRefused
+		}
+		return nil
+	}}
 }
 
 func TestADiskThatIsAwayForAPartOfAnAddIsNotSavedAsEmpty(t *testing.T) {
@@ -250,4 +267,61 @@ func TestAMountPointWithAMarkerIsKnownWhereNoRecordTells(t *testing.T) {
 	add(t, a, dir, "a bind mount")
 	pretendMounted(t, bare+"/disk")
 	refused("a bind mount")
+}
+
+// emptiedOnExFAT returns a tree, and the same once its inbox has been emptied by moves that left the inbox's times alone.
+func emptiedOnExFAT(t *testing.T) (before, after string) {
+	real := isFUSEDisk
+	isFUSEDisk = func(string) bool { return true }
+	t.Cleanup(func() { isFUSEDisk = real })
+	before, after = treeOf(t, "inbox/photo"), treeOf(t, "sorted/photo")
+	check(t, os.Mkdir(after+"/inbox", 0o755))
+	time.Sleep(coarseTimeStep + 100*time.Millisecond) // nothing can set a ctime back
+	return before, after
+}
+
+func TestAFolderOfAnExFATDiskMayBeEmptiedByMoves(t *testing.T) {
+	a, _ := newArchive()
+	before, after := emptiedOnExFAT(t)
+	again := func(name, mounted string) error {
+		pretendMounted(t, before+mounted)
+		add(t, a, before, name)
+		pretendMounted(t, after+mounted)
+		_, err := a.Add(t.Context(), after, name, AddOptions{})
+		return err
+	}
+	check(t, again("card", ""))
+	if err := again("bound", "/inbox"); !errors.Is(err, ErrWouldReplace) {
+		t.Errorf("a bare mount point that is still a bind mount gives %v", err)
+	}
+	isFUSEDisk = func(string) bool { return false }
+	if err := again("other", ""); !errors.Is(err, ErrWouldReplace) {
+		t.Errorf("on a disk whose times can be trusted, it gives %v", err)
+	}
+}
+
+func TestAFolderOfAnExFATDiskMayBeEmptiedByMovesWhereNoRecordTells(t *testing.T) {
+	if knownbug.Open(t, "archive-1015", "here is empty and older than that revision") {
+		return
+	}
+	a, _ := newArchive()
+	before, after := emptiedOnExFAT(t)
+	add(t, a, before, "a part of the card")
+	add(t, a, after, "a part of the card")
+}
+
+func TestADiskAboveTheTreeIsMissedWhenItIsAway(t *testing.T) {
+	if knownbug.Open(t, "archive-1016", "the tree is saved without the disk's files") {
+		return
+	}
+	a, _ := newArchive()
+	disk := treeOf(t, "archive/scans")
+	unmount := pretendMounted(t, disk)
+	add(t, a, disk+"/archive", "tree")
+	unmount()
+	check(t, os.RemoveAll(disk+"/archive"))
+	write(t, disk+"/archive/log", noise(1))
+	if _, err := a.Add(t.Context(), disk+"/archive", "tree", AddOptions{}); !errors.Is(err, ErrWouldReplace) {
+		t.Errorf("the tree is saved without the disk's files: %v", err)
+	}
 }
