@@ -298,6 +298,7 @@ These were fixed after `df229703`:
 - [outside-724](bugs/outside-724.md): `up` did not resume if a replaced steward was lost just after `df229703` had moved its port
 - [archive-960](bugs/archive-960.md): `move` overlooked a later term that only a far cohort knew of
 - [stewards-963](bugs/stewards-963.md): Restored stewards took the level of an idle network back to 5
+- [stewards-964](bugs/stewards-964.md): A node whose disk was unmounted saved a change of council to the bare mount point
 - [stewards-961](bugs/stewards-961.md): A steward that had missed a change of council and its reversal could take a second history
 - [protocol-962](bugs/protocol-962.md): With an old genesis file, `verify` passed a proof whose two bridges contradicted each other
 - [stewards-722](bugs/stewards-722.md): Restored stewards forgot a cancellation or a carried motion, though the peers were running

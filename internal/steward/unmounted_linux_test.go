@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/proof"
+	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
 func TestAStewardWaitsForItsUnmountedDisk(t *testing.T) {
@@ -40,6 +43,39 @@ func TestAStewardWaitsForItsUnmountedDisk(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+func TestAChangeOfCouncilAndItsEpochsWaitForAnUnmountedDisk(t *testing.T) {
+	onSmallDisk(t, func(disk string) {
+		n, net, point := &network{TB: t}, prooftest.New(5, 7), filepath.Join(disk, "point")
+		d := new(daemon)
+		d.config.Dir = t.TempDir()
+		mount, v := n.mountAt(d, point), net.Verifier()
+		changes := home.OpenSuccessions(point, v)
+		witness, err := home.OpenWitness(point, v)
+		n.must(err)
+		save := func() error {
+			_, err := witness.Save()
+			return errors.Join(err, changes.Save())
+		}
+		epoch := net.Epoch(proof.Hash{})[0].Epoch
+		next := proof.Succession{From: net.NextTerm(), Stewards: net.Genesis.Stewards[:3]}
+		for i, steward := range net.Stewards[:3] {
+			next.Retiring.Add(i, steward.Sign(next.Digest(net.Genesis.Network)))
+		}
+		n.must(errors.Join(v.Witness(epoch), v.Follow([]proof.Succession{next}), syscall.Unmount(point, syscall.MNT_DETACH)))
+		err = save()
+		if files, _ := os.ReadDir(point); err == nil || len(files) > 0 {
+			t.Errorf("saving gives %v, and the bare mount point has %v", err, files)
+		}
+		mount()
+		n.must(save())
+		restarted := net.Verifier()
+		home.OpenSuccessions(point, restarted)
+		if _, err := home.OpenWitness(point, restarted); err != nil || len(restarted.Successions()) != 1 || restarted.HighestEpoch() != epoch.Number {
+			t.Errorf("the disk has %d changes and epoch %d: %v", len(restarted.Successions()), restarted.HighestEpoch(), err)
+		}
 	})
 }
 

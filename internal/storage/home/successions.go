@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -11,6 +12,7 @@ import (
 // A steward needs them before it replays the blocks that hold them, and so does any command that is run in the home.
 type Successions struct {
 	dir      string
+	disks    mounts.Points
 	verifier *proof.Verifier
 
 	mu    sync.Mutex
@@ -22,7 +24,7 @@ func OpenSuccessions(dir string, v *proof.Verifier) *Successions {
 	if kept, err := Genesis(dir); err == nil {
 		_ = v.Follow(kept.Successions) // they prove themselves, or are ignored
 	}
-	return &Successions{dir: dir, verifier: v}
+	return &Successions{dir: dir, disks: mounts.Of(dir), verifier: v}
 }
 
 // Save writes the file if the verifier has learned of more.
@@ -32,6 +34,9 @@ func (f *Successions) Save() error {
 	all := f.verifier.Successions()
 	if len(all) == f.saved {
 		return nil
+	}
+	if err := f.disks.Check(); err != nil {
+		return err
 	}
 	g, err := Genesis(f.dir) // its seeds may be newer than ours
 	if errors.Is(err, ErrNoGenesis) {

@@ -11,6 +11,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -20,6 +21,7 @@ var witnessFormat = codec.Format{Name: "file of witnessed epochs", Magic: "LPW",
 // A Witness keeps what a verifier has [proof.Verifier.Witnessed] across restarts.
 type Witness struct {
 	path     string
+	disks    mounts.Points
 	verifier *proof.Verifier
 	saved    []byte
 }
@@ -27,7 +29,7 @@ type Witness struct {
 // OpenWitness shows v the epochs that the home has kept. They prove
 // themselves, so whatever is damaged is passed over. A newer file is refused.
 func OpenWitness(dir string, v *proof.Verifier) (*Witness, error) {
-	w := &Witness{path: filepath.Join(dir, "witnessed"), verifier: v}
+	w := &Witness{path: filepath.Join(dir, "witnessed"), disks: mounts.Of(dir), verifier: v}
 	w.saved, _ = os.ReadFile(w.path)
 	if err := witnessFormat.RefuseNewer(w.saved, new(wire.Witnessed)); err != nil {
 		return nil, fmt.Errorf("%s: %w", w.path, err)
@@ -45,6 +47,9 @@ func (w *Witness) Save() (changed bool, err error) {
 	file := witnessFormat.Encode(&epochs)
 	if len(epochs) == 0 || bytes.Equal(file, w.saved) {
 		return false, nil
+	}
+	if err := w.disks.Check(); err != nil {
+		return true, err
 	}
 	err = durable.WriteFile(w.path, file, 0o600)
 	if err == nil {
