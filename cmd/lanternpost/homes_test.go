@@ -18,6 +18,11 @@ func testNoSecretIsPut(t *testing.T, n *network) {
 	owner.expect(2, "", "put", "secret", home.TokenPath(n.Home))
 	owner.expect(2, string(key), "put", "secret", "-", "--replace")
 	b.put(400, "secret", string(key), token)
+	form := func(file string) string {
+		return "--edge\r\nContent-Disposition: form-data; name=file; filename=copy\r\n\r\n" + file + "\r\n--edge--\r\n"
+	}
+	b.put(400, "secret", form(string(key)), token, "Content-Type: multipart/form-data; boundary=edge")
+	b.put(200, "no-secret", form("a letter"), token, "Content-Type: multipart/form-data; boundary=edge")
 
 	file, err := os.Open(home.TokenPath(n.Home))
 	check(t, err)

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
+	"mime"
+	"mime/multipart"
 	"net/http"
 	"strconv"
 	"strings"
@@ -186,10 +189,24 @@ func readBody(r *http.Request) ([]byte, error) {
 		return nil, fmt.Errorf("%w: request body: %w", client.ErrBadInput, err)
 	} else if len(data) > proof.MaxBlockBytes {
 		return nil, client.ErrTooLarge
-	} else if what := home.SecretIn(data); what != "" {
+	} else if what := cmp.Or(home.SecretIn(data), secretInForm(r.Header, data)); what != "" {
 		return nil, fmt.Errorf("%w: the body is %s, and whoever can reach the network can read a block", client.ErrBadInput, what)
 	}
 	return data, nil
+}
+
+// secretInForm is [home.SecretIn] for the files of a body that is a form, as curl -F sends.
+func secretInForm(h http.Header, body []byte) (what string) {
+	_, params, _ := mime.ParseMediaType(h.Get("Content-Type"))
+	for form := multipart.NewReader(bytes.NewReader(body), params["boundary"]); what == ""; {
+		part, err := form.NextPart()
+		if err != nil {
+			break
+		}
+		head, _ := io.ReadAll(io.LimitReader(part, home.KeyHeadBytes))
+		what = home.SecretIn(head, part.FileName())
+	}
+	return what
 }
 
 func etag(r proof.Revision) string { return `"` + r.String() + `"` }
