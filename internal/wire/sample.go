@@ -38,6 +38,7 @@ type Sample struct {
 	// Fetching says that the peer is still looking for a copy, which former members may have.
 	Fetching bool
 	// Former has, if it lacks the bytes, those who have left its cohort so lately that they are not written off.
+	// While it is fetching, it has earlier ones too.
 	Former []proof.Contact
 }
 

@@ -8,7 +8,7 @@ Status: fixed. Listed as `disks/10`.
 
 **Cause.** The ledger's `canSpare` counts a newcomer as settled after a fixed time, whatever it holds. Readers did not turn to former holders.
 
-**Fix.** If a round does not bring the bytes, and more than f members say that they lack them, the reader asks those members who has left, with the request that `where` uses. It fetches from the leavers that more than f name. A member now names them while it is still fetching, too. No message is new. Older members name nobody until they give up, so it takes three upgraded members to help.
+**Fix.** If a round does not bring the bytes, and more than f members say that they lack them, the reader asks those members who has left, with the request that `where` uses. It fetches from the leavers that more than f name. A member now names them while it is still fetching, too. No message is new. Older members name nobody until they give up, so it takes three upgraded members to help. This fix was not enough for the case: see [reads-1030](reads-1030.md).
 
 **Cost.** The refusal of a lost revision takes two more round trips, or about half a second more if leavers are silent. A member names only its cohort's latest leavers.
 

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -21,10 +22,14 @@ const maxLateSearches = 3
 type leavers struct {
 	ref    proof.Ref
 	inVain bool        // none says that it has the bytes
-	late   int         // searches that found no holder while answers were still due
+	hoped  bool        // one has said that it has them, and has not let the read down, so it may only be busy
+	late   int         // searches that found no holder while answers were still due, or were refused as busy
 	pieces *piece.Set  // nil until it is needed
 	failed []proof.Key // those who said so, and were shunned for what they then did
 }
+
+// mayServe reports whether another round may get a revision's bytes from a leaver.
+func (l *leavers) mayServe(ref proof.Ref) bool { return l.ref == ref && l.hoped && !l.inVain }
 
 // turnToLeavers fetches the best revision's bytes from former members, if the round has not brought them and an honest member lacks them.
 func (r *read) turnToLeavers() {
@@ -40,12 +45,14 @@ func (r *read) turnToLeavers() {
 		return s == nil || s.head == nil || s.head.Hash != best.Ref().Hash || s.head.Held
 	})
 	if r.leavers.inVain || len(lacking) <= r.genesis.Faults() {
+		r.leavers.hoped = false
 		return
 	}
 	named, membersLate := r.leaversNamedBy(lacking)
 	switch holders, leaversLate := r.holdersAmong(named); {
 	case len(holders) > 0:
 		r.fetchFrom(holders, best.Proof().Proposal.Size)
+		r.leavers.hoped = slices.ContainsFunc(holders, func(s fetch.Source) bool { return !slices.Contains(r.leavers.failed, s.ID) })
 	case membersLate && len(named) == 0, leaversLate:
 		r.leavers.late++
 		r.leavers.inVain = r.leavers.late == maxLateSearches
@@ -55,9 +62,9 @@ func (r *read) turnToLeavers() {
 }
 
 // leaversNamedBy returns those whom more members name than can be lying, at each address that is given for them.
-func (r *read) leaversNamedBy(members []proof.Contact) (named []proof.Contact, timedOut bool) {
+func (r *read) leaversNamedBy(members []proof.Contact) (named []proof.Contact, late bool) {
 	votes := make(map[proof.Key]int)
-	timedOut = r.canvass(members, &wire.AskSample{Ref: r.leavers.ref}, len(members), func(a rpc.Answer) bool {
+	late = r.inquire(members, &wire.AskSample{Ref: r.leavers.ref}, len(members), func(a rpc.Answer) bool {
 		sample, err := rpc.As[*wire.Sample](a)
 		if err != nil {
 			return false
@@ -72,15 +79,15 @@ func (r *read) leaversNamedBy(members []proof.Contact) (named []proof.Contact, t
 		}
 		return true
 	})
-	return slices.DeleteFunc(named, func(peer proof.Contact) bool { return votes[peer.ID] <= r.genesis.Faults() }), timedOut
+	return slices.DeleteFunc(named, func(peer proof.Contact) bool { return votes[peer.ID] <= r.genesis.Faults() }), late
 }
 
 // holdersAmong returns the peers that say that they have the bytes. Their heads are no evidence, so the tally does not see them.
 // One that has let this read down is left out, or it could use up every round, and the time for a fallback.
-func (r *read) holdersAmong(peers []proof.Contact) (holders []fetch.Source, timedOut bool) {
+func (r *read) holdersAmong(peers []proof.Contact) (holders []fetch.Source, late bool) {
 	ref, asked := r.leavers.ref, r.link.Now()
 	peers = slices.DeleteFunc(peers, func(peer proof.Contact) bool { return slices.Contains(r.leavers.failed, peer.ID) })
-	timedOut = r.canvass(peers, &wire.Query{Block: r.block, Revision: ref.Revision}, r.genesis.Threshold, func(a rpc.Answer) bool {
+	late = r.inquire(peers, &wire.Query{Block: r.block, Revision: ref.Revision}, r.genesis.Threshold, func(a rpc.Answer) bool {
 		head, err := rpc.As[*wire.Head](a)
 		if err != nil || !head.Held || head.Revision != ref.Revision || slices.ContainsFunc(holders, func(s fetch.Source) bool { return s.ID == a.From.ID }) {
 			return false
@@ -91,7 +98,16 @@ func (r *read) holdersAmong(peers []proof.Contact) (holders []fetch.Source, time
 		})
 		return true
 	})
-	return holders, timedOut
+	return holders, late
+}
+
+// inquire is a canvass in which a busy peer has no more answered than a silent one.
+func (r *read) inquire(peers []proof.Contact, request wire.Message, enough int, counts func(rpc.Answer) bool) (late bool) {
+	timedOut := r.canvass(peers, request, enough, func(a rpc.Answer) bool {
+		late = late || errors.Is(a.Err, wire.ErrBusy)
+		return counts(a)
+	})
+	return late || timedOut
 }
 
 // fetchFrom gives the tally the bytes, if the holders send them.

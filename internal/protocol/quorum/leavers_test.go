@@ -2,6 +2,7 @@ package quorum_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/internal/wire/rpc/rpctest"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -87,6 +89,57 @@ func TestASearchForLeaversThatRanOutOfTimeIsMadeAgain(t *testing.T) {
 		_, _ = reader.Learn(routeTo(now))
 		if reading, err := reader.Read(link, quorum.Read{Block: p.Proposal.Block()}); err != nil || !bytes.Equal(reading.Bytes, data) {
 			t.Errorf("the %s missed one request each, and the read gives %q, %v", silent, reading.Bytes, err)
+		}
+	}
+}
+
+// Their successors' repair fills the leavers' uplinks. The members say the same in every round meanwhile.
+func TestAReadBearsWithLeaversThatAreBusy(t *testing.T) {
+	net, data := prooftest.New(5, 7), []byte("first edition")
+	old, now := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	p, began := old.Commit("atlas", 1, data), net.Now.Std()
+	for _, c := range []struct {
+		name    string
+		refuses func(wire.Message) bool
+		busyFor time.Duration
+		sends   []byte
+	}{
+		{"too busy for bytes", rpc.Is[*wire.Fetch], 15 * time.Second, data},
+		{"too busy for heads", rpc.Is[*wire.Query], hop, data},
+		{"busy, and then false", rpc.Is[*wire.Fetch], 15 * time.Second, []byte("wrong edition")},
+	} {
+		var link *rpctest.Link
+		var busyUntil time.Time
+		link = rpctest.NewLink(began, time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			left := old.Charter.Seat(to.ID) >= 0
+			if left && c.refuses(request) {
+				if busyUntil.IsZero() {
+					busyUntil = link.Now().Add(c.busyFor)
+				}
+				if link.Now().Before(busyUntil) {
+					return wire.Fail(wire.ErrBusy), hop
+				}
+			}
+			switch request.(type) {
+			case *wire.Locate:
+				return &wire.Located{Route: routeTo(now)}, hop
+			case *wire.Query:
+				standing := wire.Standing{Term: now.Charter.Term, Open: !left}
+				return &wire.Head{Standing: standing, Revision: p.Proposal.Revision, Hash: p.Proposal.Hash(), Size: p.Proposal.Size, Held: left, Copy: &wire.Copy{Proof: *p}}, hop
+			case *wire.AskSample:
+				return &wire.Sample{Fetching: true, Former: routeTo(old).Contacts()}, hop
+			case *wire.Fetch:
+				if left {
+					return &wire.Copy{Proof: *p, Bytes: c.sends}, hop
+				}
+			}
+			return wire.Fail(wire.ErrMissing), hop
+		})
+		reader := quorum.NewClient(net.Verifier(), 8, nil)
+		_, _ = reader.Learn(routeTo(now))
+		reading, err := reader.Read(link, quorum.Read{Block: p.Proposal.Block()})
+		if honest := bytes.Equal(c.sends, data); honest && !bytes.Equal(reading.Bytes, data) || !honest && !errors.Is(err, quorum.ErrRefused) || link.Err() != nil {
+			t.Errorf("leavers that are %s: after %v the read gives %q, %v", c.name, link.Now().Sub(began), reading.Bytes, err)
 		}
 	}
 }

@@ -445,6 +445,9 @@ func (r *read) hopeless() bool {
 		return false
 	}
 	lacksBytes := now.best != now.served
+	if lacksBytes && r.leavers.mayServe(now.best) {
+		return false
+	}
 	for i := range r.sources {
 		s := &r.sources[i]
 		if s.head != nil && (s.head.Standing != wire.Standing{Term: now.term, Open: true} && r.route.Charter.Seat(s.ID) >= 0 ||

@@ -38,18 +38,33 @@ func (r *Repairer) noteDeparted(route *wire.Route) {
 	}
 }
 
-// departedFrom returns the latest of those who have left a block's cohort, and are not written off.
-func (r *Repairer) departedFrom(block proof.BlockID) (peers []proof.Contact) {
+// departedFrom returns the latest of those who have left a block's cohort, and are not written off. A member that is still fetching
+// a revision writes off none, since slow lines can take any time to move a seat. It adds those whom it asks itself, which outlast a restart.
+func (r *Repairer) departedFrom(block proof.BlockID, fetching bool) []proof.Contact {
+	var ch *proof.SignedCharter
 	for _, route := range r.cfg.Seats.Routes() {
 		if route.Charter.Prefix.Contains(block) {
 			r.noteDeparted(route)
+			ch = &route.Charter
 		}
 	}
-	d, since := &r.departed, r.cfg.Now().Add(-r.genesis.Timing.WriteOff.Std())
+	var since time.Time
+	if !fetching {
+		since = r.cfg.Now().Add(-r.genesis.Timing.WriteOff.Std())
+	}
+	peers := r.departed.since(since, block)
+	if fetching && ch != nil {
+		peers = slices.DeleteFunc(r.former.after(peers, ch.Prefix), func(c proof.Contact) bool { return ch.Seat(c.ID) >= 0 })
+	}
+	return peers[:min(len(peers), wire.MaxFormer)]
+}
+
+// since returns those who have left a block's cohort after some time, the latest first.
+func (d *departed) since(t time.Time, block proof.BlockID) (peers []proof.Contact) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, o := range slices.Backward(d.list) {
-		if o.prefix.Contains(block) && o.at.After(since) && len(peers) < wire.MaxFormer {
+		if o.prefix.Contains(block) && o.at.After(t) {
 			peers = append(peers, o.member)
 		}
 	}

@@ -32,7 +32,8 @@ func (r *Repairer) serveSample(m *wire.AskSample) (*wire.Sample, error) {
 	}
 	// A copy that has rotted here shows that the handover had brought it, so the peer is not merely behind.
 	rotted, err := r.cfg.Store.HasBytesAside(m.Ref)
-	return &wire.Sample{Fetching: r.wants(m.Ref) && !rotted && !r.hasWaited(m.Ref), Former: r.departedFrom(m.Ref.Block)}, err
+	fetching := r.wants(m.Ref) && !rotted && !r.hasWaited(m.Ref)
+	return &wire.Sample{Fetching: fetching, Former: r.departedFrom(m.Ref.Block, fetching)}, err
 }
 
 // isShown reports whether the first member that claims the i'th revision of the page gives a true sample of its bytes.

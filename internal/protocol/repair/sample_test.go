@@ -107,3 +107,28 @@ func TestAMemberThatIsStillFetchingNamesThoseWhoHaveLeft(t *testing.T) {
 		t.Errorf("fetching is %v, and it names %d of %d", got.Fetching, len(got.Former), len(old))
 	}
 }
+
+// Slow lines can take longer than the write-off time to move a seat. A restart leaves only those whom a handover has met.
+func TestAMemberNamesThoseWhoHaveLeftForAsLongAsItIsFetching(t *testing.T) {
+	w, old := newWorld(t)
+	saved := w.commit("atlas", 1, 100, old[0])
+	old[0].dead = true
+	peers := w.rotate()
+	p := peers[0]
+	p.give(withoutBytes(saved)...)
+	must(0, p.pull([]*peer{old[1], peers[1]}))
+	must(p.Inherit(p.link()))
+	w.run(5 * time.Second)
+	w.rotate(peers...)
+	w.now = w.now.Add(w.Genesis.Timing.WriteOff.Std() + time.Minute)
+	if got := p.sample(saved); !got.Fetching || len(got.Former) != len(old) {
+		t.Errorf("after the write-off time, fetching is %v, and it names %d of %d", got.Fetching, len(got.Former), len(old))
+	}
+	p.restart()
+	if got := p.sample(saved); !got.Fetching || len(got.Former) != 1 || got.Former[0].ID != old[1].id {
+		t.Errorf("after a restart, fetching is %v, and it names %v", got.Fetching, got.Former)
+	}
+	if w.run(2 * time.Minute); len(p.sample(saved).Former) > 0 {
+		t.Error("it names them though it has given up")
+	}
+}
