@@ -37,7 +37,6 @@ const (
 
 var (
 	errOverloaded = fmt.Errorf("%w: %w; nothing was sent", ErrRefused, flow.ErrOverloaded)
-	errOutweighed = errors.New("the read is too large for the turn that it was given")
 	errStalled    = fmt.Errorf("%w: no progress for %v", context.DeadlineExceeded, DefaultTimeout)
 )
 
@@ -192,13 +191,6 @@ func (c *call) await(limit *flow.Limit, cost int, moved func(bytes int)) error {
 		c.mu.Unlock()
 	}
 	return nil
-}
-
-// weigh is told the size of what the call reads. It ends the call with errOutweighed if that has to wait for another turn.
-func (c *call) weigh(size int) {
-	if !c.limit.Weigh(c.turn, size) {
-		c.cancel(errOutweighed)
-	}
 }
 
 // cohort returns nil until there is a route to the call's block.

@@ -71,19 +71,15 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	}
 	call, size := c.network.newCall(ctx), 0
 	defer func() { call.end(size, err) }()
-	if err := call.awaitRead(&id, o.Progress); err != nil {
+	call.block = &id
+	if err := call.await(c.network.reads, 1, o.Progress); err != nil {
 		return nil, err
 	}
-	read.StewardsDown, read.Sized = c.network.stewardsDown(&id), call.weigh
+	link := call.link
+	read.Patient, read.InLine = call.patient(), func(since time.Time) { call.progress(since, 0) }
+	read.StewardsDown = c.network.stewardsDown(&id)
 	defer c.network.diagnose(ctx, &id)(&err)
-	reading, err := call.read(read)
-	if errors.Is(context.Cause(call.ctx), errOutweighed) { // it begins anew, or the wait would count as the members' slowness
-		call.end(0, errOutweighed)
-		call, read.Sized = c.network.newCall(ctx), nil
-		if err = call.awaitRead(&id, o.Progress); err == nil {
-			reading, err = call.read(read)
-		}
-	}
+	reading, err := c.network.quorum.Read(renewableLink{link, call}, read)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +92,7 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 		c.network.memory.keep(id, block)
 	}
 	if reading.Unfinished() {
-		c.network.linger(call.link, reading.Repair)
+		c.network.linger(link, reading.Repair)
 	}
 	if block.Revision.After(floor) {
 		if err := c.floors.Raise(id, block.Revision); err != nil {
@@ -113,17 +109,6 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 		return nil, reading.Qualify(fmt.Errorf("%w: %w, but that is not confirmed", ErrRefused, Tombstone{block.Revision}))
 	}
 	return block, c.Heed(block.Caveat(o))
-}
-
-// awaitRead returns when the call may read a block.
-func (c *call) awaitRead(block *proof.BlockID, moved func(bytes int)) error {
-	c.block = block
-	return c.await(c.network.reads, 1, moved)
-}
-
-func (c *call) read(q quorum.Read) (quorum.Reading, error) {
-	q.Patient, q.InLine = c.patient(), func(since time.Time) { c.progress(since, 0) }
-	return c.network.quorum.Read(renewableLink{c.link, c}, q)
 }
 
 // Log returns every revision of a block that any member can prove, newest first. If the error is a [Caveat], the list is returned too.

@@ -92,6 +92,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [transport-100](bugs/transport-100.md): While mute addresses never stop coming, a dial that needs over a second can starve
 - [transport-743](bugs/transport-743.md): Strangers who send or draw 30 to 64 Mbit/s can have slow writers and long reads evicted
 - [transport-744](bugs/transport-744.md): Members go on naming a cache that lies, and many such caches can have reads of a hot block refused
+- [reads-745](bugs/reads-745.md): A client that has read only small blocks can start so many large reads at once that some fail
 - [transport-131](bugs/transport-131.md): The first moment of a flood can evict an honest reader, and get it refused
 - [transport-171](bugs/transport-171.md): A reader that begins with a flood, or is very slow, can be refused for some seconds
 - [transport-181](bugs/transport-181.md): When every line is full, caches add to the load, and more large reads are refused
@@ -222,7 +223,6 @@ These were fixed after `df229703`:
 - [reads-1030](bugs/reads-1030.md): Reads were still refused if the leavers were busy, or had left before the write-off time
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-740](bugs/transport-740.md): Calls to one stalled cohort made a gateway refuse calls to sound cohorts
-- [reads-745](bugs/reads-745.md): A client that had read only small blocks could start so many large reads at once that most failed
 - [reads-741](bugs/reads-741.md): A fresh read could return a revision that the next fresh read did not
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored
 - [reads-452](bugs/reads-452.md): A read by number could call a stamped revision unanchored

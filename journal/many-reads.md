@@ -83,5 +83,5 @@ With it, two whole runs of `world` on new seeds had no violation, and 96 and 91 
 - A longer timeout or fewer readers in the lab would have hidden both faults.
 - To refuse a read that has too little time left is simpler than to put it last, but after a stall it would refuse reads that can succeed.
 - Reads that want more bytes than the lines carry before their deadline cannot all succeed at the first try. Those with no deadline wait their turn.
-- A client that has read only small blocks lets 256 large reads begin together, once. On real packets 113 of those then had to be made again. That has [since been fixed](bugs/reads-745.md).
+- A client that has read only small blocks lets 256 large reads begin together, once. On real packets 113 of those then had to be made again. To prevent that, a read would have to take its turn once its size is known.
 - A new client runs 16 reads at first, and not 256. If a small read takes 100 ms, a first burst of 32 ends after 200 ms, of 64 or 128 after 300, and of 256 after 400, where all used to end after 100 (simulated, the limit alone). That is paid once by each client.

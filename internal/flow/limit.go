@@ -38,8 +38,6 @@ const (
 
 	// The size of recent calls is a mean over about sizeMemory of them, which is as many as a new client's first reads.
 	sizeMemory = 16
-	// A call is a surprise if it turns out surprise times as large as it was taken to be. Lesser errors are left to the limit's adapting.
-	surprise = 4
 )
 
 // ErrOverloaded is the refusal of a Limit.
@@ -112,7 +110,6 @@ func NewLimit(c LimitConfig) *Limit {
 // A Turn is one call's passage through a Limit.
 type Turn struct {
 	cost     float64
-	proved   float64   // what it has turned out to cost, if that was a surprise
 	deadline time.Time // zero if it has none
 	admit    func()
 	locate   func() *proof.Prefix // or nil
@@ -169,32 +166,6 @@ func (t *Turn) hasCohort() bool {
 		t.cohort = t.locate()
 	}
 	return t.cohort != nil
-}
-
-// Weigh takes note of the size of a running call, and reports whether that may go on. It may not if the surprises
-// alone would pass the limit. The call must then Leave, and Enter again, and calls are taken to be of its size.
-func (l *Limit) Weigh(t *Turn, size int) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	cost := l.units(float64(size))
-	if t.in != &l.running || t.proved > 0 || cost < surprise*t.cost {
-		return true
-	}
-	surprises := cost
-	for e := l.running.Front(); e != nil; e = e.Next() {
-		surprises += e.Value.(*Turn).proved
-	}
-	if surprises <= max(l.limit, float64(l.config.Light)) {
-		t.proved = cost
-		return true
-	}
-	l.size = max(l.size, float64(size))
-	for e := l.running.Front(); e != nil; e = e.Next() {
-		if o := e.Value.(*Turn); o.proved > o.cost {
-			l.load, o.cost = l.load+o.proved-o.cost, o.proved
-		}
-	}
-	return false
 }
 
 // Moved takes note that a running call's bytes are moving.

@@ -184,10 +184,6 @@ func (c *claim) Accept(_ int, a rpc.Answer) error {
 
 func (c *claim) pursuePieces() (wake time.Time) {
 	r := c.read
-	if r.Sized != nil && c.holders > r.genesis.Faults() {
-		r.Sized(int(c.size))
-		r.Sized = nil
-	}
 	if c.pieces == nil {
 		c.pieces = piece.NewSet(r.link, r.peers, c.ref, c.size)
 		c.pieces.Redirected = func(by proof.Key, to wire.Cache) {

@@ -185,28 +185,3 @@ func TestAReadThatRunsOutOfTimeInAFetchDoesNotSayThatNobodyServesTheBytes(t *tes
 		}
 	}
 }
-
-// Or they could have every read of a small block wait for the turn of a large one.
-func TestLiarsCannotMakeUpTheSizeThatAReadReports(t *testing.T) {
-	c := newLiveCohort(t)
-	for name, want := range map[string]int{"small": 0, "large": proof.MaxBlockBytes / 2} {
-		clear(c.fronts)
-		c.save(t, name, make([]byte, max(want, 1)))
-		c.sleep(time.Second)
-		for seat := range 2 {
-			c.trips[seat] = time.Millisecond
-			c.fronts[c.id(seat)] = func(_ wire.Message, honest func() wire.Message, respond func(wire.Message)) {
-				reply := honest()
-				if head, ok := reply.(*wire.Head); ok {
-					head.Size, head.Copy = proof.MaxBlockBytes, nil
-				}
-				respond(reply)
-			}
-		}
-		told := 0
-		_, err := c.client().Read(c.link(), quorum.Read{Block: c.block(name), Sized: func(bytes int) { told = max(told, bytes) }})
-		if err != nil || told != want {
-			t.Errorf("the read of the %s block reports %d bytes, and gives %v", name, told, err)
-		}
-	}
-}

@@ -30,8 +30,6 @@ type Question struct {
 	Have      *wire.Copy     // what an earlier read returned; it saves fetching and hashing those bytes again
 
 	InLine func(since time.Time) // if set, it is told of time that the read has spent behind others that were served
-	// Sized, if set, is told the size of a block that is to come in pieces, once more holders have given it than can be lying. It must not block.
-	Sized func(bytes int)
 	// StewardsDown, if set, reports whether it is known that no new term can begin. It may start to find out, and must not block.
 	StewardsDown func() bool
 }
