@@ -30,8 +30,8 @@ func mountNames(m *Manifest) (names []string) {
 	return names
 }
 
-// These are replaced by tests.
-var isMountPoint, isFUSEDisk = mounts.IsPoint, mounts.IsFUSEDisk
+// isMountPoint is replaced by tests.
+var isMountPoint = mounts.IsPoint
 
 // onDisk returns where a stored path is, in a tree that is no lone file.
 func (t *diskTree) onDisk(at string) string { return filepath.Join(t.root.Name(), at) }

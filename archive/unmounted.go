@@ -105,14 +105,12 @@ func (a *Archive) checkMounted(ctx context.Context, name string, b base, t *disk
 	if len(missing.below) == 0 && unread == nil {
 		return nil
 	}
-	mounts, err := a.mountsOf(ctx, &b.Manifest)
 	for _, dir := range missing.emptied {
-		// exFAT's FUSE driver leaves a folder's times alone when a file is moved out, so there a record outranks them.
-		cleared := len(mounts) > 0 && !slices.Contains(mounts, dir) && isFUSEDisk(t.onDisk(dir))
-		if dir != "" && !cleared && t.emptySince(dir, b.Date) {
+		if dir != "" && t.emptySince(dir, b.Date) {
 			return refuse(dir, "here is empty and older than that revision")
 		}
 	}
+	mounts, err := a.mountsOf(ctx, &b.Manifest)
 	if err != nil && len(missing.emptied) > 0 {
 		return fmt.Errorf("nothing was written, since %q has lost all its entries, and it is not known whether a disk was mounted there; try again, or give --replace: %w",
 			path.Join(".", missing.emptied[0]), err)

@@ -269,45 +269,19 @@ func TestAMountPointWithAMarkerIsKnownWhereNoRecordTells(t *testing.T) {
 	refused("a bind mount")
 }
 
-// emptiedOnExFAT returns a tree, and the same once its inbox has been emptied by moves that left the inbox's times alone.
-func emptiedOnExFAT(t *testing.T) (before, after string) {
-	real := isFUSEDisk
-	isFUSEDisk = func(string) bool { return true }
-	t.Cleanup(func() { isFUSEDisk = real })
-	before, after = treeOf(t, "inbox/photo"), treeOf(t, "sorted/photo")
-	check(t, os.Mkdir(after+"/inbox", 0o755))
-	time.Sleep(coarseTimeStep + 100*time.Millisecond) // nothing can set a ctime back
-	return before, after
-}
-
+// exFAT's FUSE driver leaves a folder's times alone when its files are moved out.
 func TestAFolderOfAnExFATDiskMayBeEmptiedByMoves(t *testing.T) {
-	a, _ := newArchive()
-	before, after := emptiedOnExFAT(t)
-	again := func(name, mounted string) error {
-		pretendMounted(t, before+mounted)
-		add(t, a, before, name)
-		pretendMounted(t, after+mounted)
-		_, err := a.Add(t.Context(), after, name, AddOptions{})
-		return err
-	}
-	check(t, again("card", ""))
-	if err := again("bound", "/inbox"); !errors.Is(err, ErrWouldReplace) {
-		t.Errorf("a bare mount point that is still a bind mount gives %v", err)
-	}
-	isFUSEDisk = func(string) bool { return false }
-	if err := again("other", ""); !errors.Is(err, ErrWouldReplace) {
-		t.Errorf("on a disk whose times can be trusted, it gives %v", err)
-	}
-}
-
-func TestAFolderOfAnExFATDiskMayBeEmptiedByMovesWhereNoRecordTells(t *testing.T) {
-	if knownbug.Open(t, "archive-1015", "here is empty and older than that revision") {
+	if knownbug.Open(t, "archive-1014", "here is empty and older than that revision") {
 		return
 	}
 	a, _ := newArchive()
-	before, after := emptiedOnExFAT(t)
-	add(t, a, before, "a part of the card")
-	add(t, a, after, "a part of the card")
+	before, after := treeOf(t, "inbox/photo"), treeOf(t, "sorted/photo")
+	check(t, os.Mkdir(after+"/inbox", 0o755))
+	time.Sleep(coarseTimeStep + 100*time.Millisecond) // nothing can set a ctime back
+	pretendMounted(t, before)
+	add(t, a, before, "card")
+	pretendMounted(t, after)
+	add(t, a, after, "card")
 }
 
 func TestADiskAboveTheTreeIsMissedWhenItIsAway(t *testing.T) {

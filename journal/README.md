@@ -66,6 +66,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
 - [archive-920](bugs/archive-920.md): `add` misses an unmounted disk behind a marker file if no record tells of it
 - [archive-1016](bugs/archive-1016.md): `add` of a subfolder of a disk does not notice that the disk is away
+- [archive-1014](bugs/archive-1014.md): On exFAT, `add` takes a folder whose files were moved out for an unmounted disk
 - [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
 - [writes-804](bugs/writes-804.md): A write that had its votes before a `revoke` can be saved after it
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
@@ -204,7 +205,6 @@ These were fixed after `df229703`:
 - [archive-427](bugs/archive-427.md): A mirror misses a change that keeps the size, within one second
 - [archive-424](bugs/archive-424.md): A mirror lacked empty folders
 - [archive-430](bugs/archive-430.md): A mirror is stuck once a file has become a folder, or the reverse
-- [archive-1015](bugs/archive-1015.md): On exFAT, `add` refuses a folder whose files were moved out if no record of mounts tells
 - [stewards-428](bugs/stewards-428.md): `reseed -o` took a change of stewards out of the file that it replaced
 - [stewards-429](bugs/stewards-429.md): `reseed` left a published genesis with no seeds
 - [stewards-433](bugs/stewards-433.md): `reseed -o` published the former host name of a seed, and not the new one
@@ -350,7 +350,6 @@ These were fixed after `df229703`:
 - [archive-1001](bugs/archive-1001.md): `add` saved a disk's files as deleted if its mount point had become a link
 - [archive-1002](bugs/archive-1002.md): A gateway's token was published through a link, stdin or `PUT`
 - [archive-1003](bugs/archive-1003.md): The reading room kept its verdict when a receipt was replaced and chosen again
-- [archive-1014](bugs/archive-1014.md): On exFAT, `add` took a folder whose files were moved out for an unmounted disk
 - [archive-1017](bugs/archive-1017.md): `add` went on if the top of a tree had lost its entries and the record of mounts could not be read
 - [archive-1012](bugs/archive-1012.md): `wget -r` saved `a%20b` as `a b`, over the file of that name
 - [client-1018](bugs/client-1018.md): `IfUnwritten` without `IfAbsent` wrote with no condition

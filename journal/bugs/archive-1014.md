@@ -1,6 +1,6 @@
-# archive-1014: On exFAT, `add` took a folder whose files were moved out for an unmounted disk
+# archive-1014: On exFAT, `add` takes a folder whose files were moved out for an unmounted disk
 
-Status: fixed.
+Status: open.
 
 **Found by.** An independent test of the clients, on the real programs.
 
@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** The guess by a folder's age trusts its change time, which exFAT's FUSE driver leaves alone when a file is moved out.
 
-**Fix.** On a FUSE disk, the guess is skipped if the last revision has a [record of mounts](../mounts.md) that does not name the folder. Other disks keep it, since it also catches a bare bind mount with empty subfolders.
+**Fix.** One was built in `f048f004`, and taken out before any release. On a FUSE disk, it skipped the guess if the [record of mounts](../mounts.md) did not name the folder. An independent test then had an absent disk's files saved as deleted, behind a bind mount and behind another card, which is worse than a refusal.
 
-**Cost.** The record is read before that refusal. A tree with no record [is still refused](archive-1015.md).
+**Cost.** None.
 
-**Test.** `TestAFolderOfAnExFATDiskMayBeEmptiedByMoves` in `archive`.
+**Test.** `TestAFolderOfAnExFATDiskMayBeEmptiedByMoves` in `archive` is marked.

@@ -35,10 +35,3 @@ func stackAt(dir string) (stack []string) {
 	}
 	return stack
 }
-
-// IsFUSEDisk reports whether dir is on a block device that a FUSE driver serves, as is common for exFAT and NTFS.
-func IsFUSEDisk(dir string) bool {
-	var disk unix.Statfs_t
-	var s unix.Stat_t
-	return unix.Statfs(dir, &disk) == nil && disk.Type == unix.FUSE_SUPER_MAGIC && unix.Stat(dir, &s) == nil && unix.Major(uint64(s.Dev)) != 0
-}

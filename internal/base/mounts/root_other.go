@@ -7,6 +7,3 @@ func isMountRoot(string) bool { return false }
 
 // stackAt names no mounts where the system does not list them.
 func stackAt(string) []string { return nil }
-
-// IsFUSEDisk is false where that is not looked for.
-func IsFUSEDisk(string) bool { return false }
