@@ -22,6 +22,6 @@ Each fix guessed from what was left on the disk. But a mount point that was remo
 
 A revision that an earlier release made has no record until this release adds the tree once with its disks mounted, changed or not. A record that a gap hides counts as none.
 Without a record, or where the bare folder is still a bind mount, a mount point that holds a marker [is missed](bugs/archive-920.md). To guess there [refused ordinary trees](bugs/archive-870.md).
-A disk that is mounted above the top [is missed](bugs/archive-1016.md). On exFAT the guess by age [can be wrong](bugs/archive-1015.md).
+A disk that is mounted above the top [is missed](bugs/archive-1016.md). On exFAT the guess by age [can be wrong](bugs/archive-1014.md).
 Only `--replace` [clears a record](bugs/archive-871.md), since otherwise every `add` would have to look for one.
 If the record cannot be read, `add` is refused only where the top or a subfolder has lost all its entries, since otherwise one stalled cohort would stop every `add` that deletes a file.

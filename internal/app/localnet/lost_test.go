@@ -121,6 +121,17 @@ func TestAStewardWhoseVotesCannotBeReadIsAwaited(t *testing.T) {
 	}
 }
 
+func TestAStewardWhoseLedgerIsOnADiskThatIsAwayIsAwaited(t *testing.T) {
+	n := open(t, t.TempDir())
+	node := n.All(Steward)[0]
+	if err := errors.Join(home.MarkUsed(node.Dir), os.Symlink(t.TempDir()+"/away", node.Dir+"/consensus")); err != nil {
+		t.Fatal(err)
+	}
+	if n.Miss(node, errors.New("cannot start")); len(n.LostStewards) != 0 || len(n.AwaitedStewards) != 1 {
+		t.Errorf("the others would go on without %+v, and wait for %+v", n.LostStewards, n.AwaitedStewards)
+	}
+}
+
 func TestASuccessorThatRunsElsewhereIsNotMissed(t *testing.T) {
 	founders := proof.Council{{Contact: proof.Contact{ID: proof.Key{1}}, Consensus: "127.0.0.1:1"}}
 	elsewhere := proof.Council{{Contact: proof.Contact{ID: proof.Key{2}}, Consensus: "127.0.0.1:2"}}
