@@ -14,6 +14,6 @@ That folder may be whole while the others are backups, and to excuse it could th
 If none is, or the record cannot be read, nobody is excused. `up` then says why writes wait, and serves reads. It does the same if too few stewards are left for a quorum, where it used to exit.
 
 **Cost.** `network.json` can appear while writes do not work, as it already could on a full disk. A new network whose stewards all fail takes 30 s longer to give up.
-Backups that lack only the last block or two pass for a crash. A steward that has lost both its key and the record of its last vote is excused whatever blocks it has. One with its key and no record is awaited: to excuse it began a second history in an independent test, where its ledger was on a disk that was away.
+Backups that lack only the last block or two pass for a crash. A steward that lacks both a readable key and the record of its last vote is excused whatever blocks it has. One with its key and no record is awaited: to excuse it began a second history in an independent test, where its ledger was on a disk that was away.
 
 **Test.** `TestAStewardWhoseKeyCannotBeReadIsMissed`, `TestAStewardWhoseLedgerIsOnADiskThatIsAwayIsAwaited` and `TestAStewardWhoseVotesCannotBeReadIsAwaited` in `internal/app/localnet`. `TestUpResumesThoughAStewardCannotStart` and `TestUpServesReadsAndBeginsNoSecondHistoryIfOnlyBackupsCanStart` in `cmd/lanternpost`.

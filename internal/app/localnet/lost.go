@@ -102,7 +102,7 @@ func (n *Network) Miss(node *Node, why error) {
 		return
 	}
 	lost := LostSteward{node.Name, node.seated(), why}
-	if err := n.checkExcusable(node, why); err != nil {
+	if err := n.checkExcusable(node); err != nil {
 		lost.Why = fmt.Errorf("%w, and %w", why, err)
 		n.AwaitedStewards = append(n.AwaitedStewards, lost)
 	} else {
@@ -116,14 +116,14 @@ func (n *Network) isMissed(node *Node) bool {
 
 // checkExcusable returns an error if the others might begin a second history without a steward. A vote on a block follows
 // a quorum's votes on the one before. So if none of the others has got that far, they have come back from backups.
-func (n *Network) checkExcusable(node *Node, why error) error {
+func (n *Network) checkExcusable(node *Node) error {
 	if len(n.changes) > 0 && n.changes[len(n.changes)-1].Stewards.Seat(node.seated()) < 0 {
 		return nil // it has retired, and nobody waits for it
 	}
 	own, err := steward.LastVoted(node.Dir, node.seated())
 	if err != nil && !errors.Is(err, syscall.ENOTDIR) {
 		return fmt.Errorf("may have more of the ledger than the others (%w)", err)
-	} else if err == nil && own == 0 && why != errNoKey && !home.Unused(node.Dir) { // the record may be on a disk that is away
+	} else if key, _ := node.key(); own == 0 && key == node.seated() && !home.Unused(node.Dir) { // the record may be on a disk that is away
 		return errors.New("may have more of the ledger than the others (the record of its last vote is missing or damaged)")
 	}
 	var reached int64
