@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A mount point also remembers the mounts that lay beneath the disk, each by its device and its folder there. It counts as bare while one of those is the visible one. The note of [store-911](store-911.md) has them too.
 
-**Cost.** It takes Linux 5.8 or later. Elsewhere the check is as it was, and so it is after a reboot that gives the disk beneath another device number.
+**Cost.** It takes Linux 5.8 or later. Elsewhere the check is as it was, and so it is after a reboot that gives the disk beneath another device number. A new disk that gets the number of one that lay beneath is refused, until `store.disks` is deleted.
 
 **Test.** `TestAStoreWaitsForADiskThatLayOverAnother` and `TestAStoreGoesOnWithADiskThatWasMountedOverItself` in `internal/storage/store`.

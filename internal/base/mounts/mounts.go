@@ -89,7 +89,7 @@ func lineage(path string) (dirs []string) {
 // The error names no path, since a peer may pass it on to a stranger.
 func (points Points) Check() error {
 	if slices.ContainsFunc(points, point.isBare) {
-		return fmt.Errorf("%w; mount it again, or restart to go on without it", ErrUnmounted)
+		return fmt.Errorf("%w; mount it again, or mount another in its place", ErrUnmounted)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
 )
@@ -20,15 +21,18 @@ func notePath(dir string) string {
 	return dir + ".disks"
 }
 
-// Note saves those of a folder's mount points that the folder above it does not have. If there are none, it leaves no note.
+// own returns those of a folder's mount points that the folder above it does not have.
+func (points Points) own(dir string) Points {
+	shared := Of(filepath.Dir(notePath(dir)))
+	return slices.DeleteFunc(slices.Clone(points), func(p point) bool { return shared.has(p.dir) })
+}
+
+// Note saves a folder's own mount points. If it has none, it leaves no note.
 func (points Points) Note(dir string) error {
 	path := notePath(dir)
-	shared := Of(filepath.Dir(path))
 	var note []byte
-	for _, p := range points {
-		if !shared.has(p.dir) {
-			note = fmt.Appendf(note, noteLine, p.dir, p.step, p.beneath)
-		}
+	for _, p := range points.own(dir) {
+		note = fmt.Appendf(note, noteLine, p.dir, p.step, p.beneath)
 	}
 	if old, _ := os.ReadFile(path); bytes.Equal(old, note) {
 		return nil
@@ -49,7 +53,11 @@ func CheckNoted(dir string) error {
 	for line := range bytes.Lines(note) {
 		var p point
 		_, err := fmt.Sscanf(string(line), noteLine, &p.dir, &p.step, &p.beneath)
-		away = away || err != nil || p.isBare()
+		if err == nil && notePath(p.step) != path { // the note has been moved, so any disk of the folder's own will do
+			away = away || len(Of(dir).own(dir)) == 0
+		} else {
+			away = away || err != nil || p.isBare()
+		}
 	}
 	if away {
 		return fmt.Errorf("%w; mount it again, or delete the file %s beside the folder to go on without it", ErrUnmounted, filepath.Base(path))

@@ -216,6 +216,24 @@ func TestAStoreThatIsRefusedForItsDiskHasEachWayBack(t *testing.T) {
 	})
 }
 
+func TestAStoreWhoseHomeHasMovedGoesByTheDiskAtItsNewPlace(t *testing.T) {
+	onTmpfs(t, 64<<20, func(dir string) {
+		old, moved := &rig{t: t, dir: dir + "/old/store"}, &rig{t: t, dir: dir + "/moved/store"}
+		check(errors.Join(os.MkdirAll(old.dir, 0o700), os.MkdirAll(moved.dir, 0o700)))
+		mountNewDisk(old.dir)
+		old.open()
+		check(old.Close())
+		check(os.Rename(old.dir+".disks", moved.dir+".disks"))
+		if _, err := store.Open(moved.dir, store.Options{}); !errors.Is(err, mounts.ErrUnmounted) {
+			t.Fatalf("with a disk only at the old place: %v", err)
+		}
+		check(syscall.Unmount(old.dir, syscall.MNT_DETACH))
+		mountNewDisk(moved.dir)
+		moved.open()
+		check(moved.Close())
+	})
+}
+
 func TestAStoreGoesOnWithADiskThatWasMountedOverItself(t *testing.T) {
 	onTmpfs(t, 64<<20, func(dir string) {
 		r := &rig{t: t, dir: must(os.MkdirTemp(dir, ""))}
