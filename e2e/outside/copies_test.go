@@ -521,7 +521,7 @@ func pageNamesAFolderAsItsFeed(t *testing.T, n *network) {
 
 func TestWgetCopiesASiteHoweverItsPagesLinkToFolders(t *testing.T) {
 	onlyIfLong(t)
-	if knownbug.Open(t, "archive-1011", "(?s)wget succeeds on styled.*wget fails on slashless.*Is a directory") {
+	if knownbug.Open(t, "archive-1011", "(?s)wget succeeds on styled.*wget fails on slashless.*exit status 3") {
 		return
 	}
 	n := startNetwork(t, 7)

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The gateway gives 409 when `wget` follows a link to a file whose name would change in that way. `wget` copies the rest, and exits with 8.
 
-**Cost.** Such a file [is left out](archive-1013.md), where it was copied under a wrong name. Without a `Referer` it is still served, so `wget -O` can fetch it.
+**Cost.** Such a file [is left out](archive-1013.md), where it was copied under a wrong name. Without a `Referer` it is still served, so `wget -O` can fetch it. Under another user agent, `wget` is not known, and still saves it under the wrong name.
 
 **Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`, in "names have percent signs".

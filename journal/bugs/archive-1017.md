@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The top counts too.
 
-**Cost.** While the record cannot be read, an `add` in which every name at the top is new exits with 4.
+**Cost.** While the record cannot be read, an `add` in which every name at the top is new exits with 4, even if the tree never had a mount. With one cohort stalled, that hit 2 trees of 39. `--replace` gets past it.
 
 **Test.** `TestARecordOfMountsThatCannotBeReadIsNotTakenForNoneAtTheTop` in `archive`.
