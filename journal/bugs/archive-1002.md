@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Both names are judged, and so is that of the file on stdin. The gateway refuses a body that holds its own token, and judges each file of a form.
 
-**Cost.** Each `PUT` is searched for the token. A key that is packed in an archive, in a form within a form, or in a URL-encoded form is not known as one, nor is a token that comes through a pipe.
+**Cost.** Each `PUT` is searched for the token. A key that is packed in an archive, in a form within a form, or in a URL-encoded form is not known as one, nor is a token that comes through a pipe, or whose name is neither the one typed nor that of the file at the end of the links.
 
 **Test.** `TestWithTheDefaults` in `cmd/lanternpost`, in "no secret is put".
