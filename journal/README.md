@@ -47,6 +47,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [repair-471](bugs/repair-471.md): Five bad members can have a former holder release the last copy, and then drop theirs
 - [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
 - [reads-742](bugs/reads-742.md): If members cannot take a proof from its reader, a fresh read can return an unsaved revision that the next does not
+- [store-1052](bugs/store-1052.md): A repeated `add` can take a revision for saved while its proof awaits its sync
 - [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
 - [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy
@@ -73,6 +74,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
 - [store-940](bugs/store-940.md): Writes at the same moment, or beside a prune, can take a collection past its limit in one cohort
 - [store-944](bugs/store-944.md): A failed sync whose records cannot be read back keeps synced revisions from being served
+- [store-1053](bugs/store-1053.md): A member cannot hand over a vote whose proof a failed sync has cut off
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
@@ -86,6 +88,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [writes-43](bugs/writes-43.md): Two liars can lure a write that keeps losing races at one or two members
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
+- [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
 - [stewards-980](bugs/stewards-980.md): A raise of the level cannot be put off in the last epoch before the named one
 - [repair-702](bugs/repair-702.md): Each new term can restart a leaver's wait, so `leave` has no bound amid outages
@@ -221,7 +224,6 @@ These were fixed after `df229703`:
 - [reads-894](bugs/reads-894.md): A read gave up on a cohort's leavers after one search that ran out of time
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [reads-1030](bugs/reads-1030.md): Reads were still refused if the leavers were busy, or had left before the write-off time
-- [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-740](bugs/transport-740.md): Calls to one stalled cohort made a gateway refuse calls to sound cohorts
 - [reads-741](bugs/reads-741.md): A fresh read could return a revision that the next fresh read did not
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored
@@ -330,6 +332,8 @@ These were fixed after `df229703`:
 - [store-941](bugs/store-941.md): After one failed sync a member could not hand its term over
 - [store-942](bugs/store-942.md): After a failed sync a store did not serve revisions that it had synced
 - [store-943](bugs/store-943.md): A disk that hung while its peer saved a route was never found hung
+- [store-1050](bugs/store-1050.md): After a failed sync a repeated `add` succeeded for a revision that was only in memory
+- [store-1051](bugs/store-1051.md): A disk whose syncs took 11 s was called hung
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside
 - [archive-640](bugs/archive-640.md): `restore` replaced a home's own files

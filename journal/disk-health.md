@@ -8,7 +8,7 @@
 | unwritable | writes fail, with space free | say that it is full | it cannot save writes | `corruption` |
 | slow | one call has taken 5 s, or [a few have lately](bugs/store-626.md) | go on | it is busy, so the verdict is `degraded` | none |
 | unreadable | nothing of the log can be read, or the index cannot be used | stop | it counts as silent | `corruption` |
-| hung | one call has taken 20 s, or [one write to the home](bugs/store-943.md) | stop | it counts as silent | `corruption` |
+| hung | one call has taken 20 s, or [one write to the home](bugs/store-943.md) 80 s | stop | it counts as silent | `corruption` |
 
 A copy whose last read failed is not acknowledged, signed for, claimed in a survey or taken to end a loss. Any good copy that is offered replaces it.
 

@@ -55,7 +55,6 @@ func (p *Peer) watchDisk() *diskWatch {
 }
 
 func (w *diskWatch) look() {
-	defer w.store.Beside()()
 	defer w.noteMark()
 	defer w.saveFindings()
 	if recoveries := w.store.Recoveries(); recoveries != w.recoveries {
@@ -68,13 +67,16 @@ func (w *diskWatch) look() {
 	}
 	if w.storeID != nil {
 		w.report("its store was emptied, replaced or rolled back, or has lost records")
-		if err := noteFormerStore(w.config.Dir, w.config.Now()); err != nil {
+		ended := w.store.Beside()
+		err := noteFormerStore(w.config.Dir, w.config.Now())
+		if ended(); err != nil {
 			w.config.Log.Warn("the loss of the store is not noted", "err", err)
 			w.storeID = id[:]
 			return // the old id stays on file, so that a leave or the next start sees the loss
 		}
 	}
 	w.storeID = id[:]
+	defer w.store.Beside()()
 	if err := durable.WriteFile(home.StoreIDPath(w.config.Dir), w.storeID, 0o600); err != nil {
 		w.config.Log.Warn("the store's id is not noted", "err", err)
 	}
@@ -115,7 +117,7 @@ func (w *diskWatch) report(detail string) {
 }
 
 func (w *diskWatch) saveFindings() {
-	if err := w.findings.Sync(); err != nil {
+	if err := w.syncFindings(); err != nil {
 		w.config.Log.Warn("findings are not saved", "err", err)
 	}
 }

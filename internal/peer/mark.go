@@ -60,6 +60,7 @@ func (w *diskWatch) noteMark() {
 	if mark == w.mark || w.store.SavedID() != w.store.ID() { // the old mark must catch the old id, should that come back
 		return
 	}
+	defer w.store.Beside()()
 	if err := writeMark(w.config.Dir, mark, w.markLost && w.mark == 0); err != nil {
 		w.config.Log.Debug("the store's mark is not noted", "err", err)
 	}

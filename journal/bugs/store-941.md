@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The index still listed the proposal that the log had cut off, and a handover's list of pending proposals failed on it.
 
-**Fix.** That of [store-942](store-942.md). The proposal is listed and may be carried over, which its writer expects of any that it has sent. In the same test, writes were then saved again after 2 s.
+**Fix.** The list passes over that proposal, since no vote was given for it ([store-1050](store-1050.md)). In the same test, writes were then saved again after 2 s.
 
 **Cost.** See store-942.
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The log cuts off what a failed sync leaves in doubt, but the index points there: at a stamp's record, or at the copy that compaction has just made.
 
-**Fix.** Before it cuts the file, the log reads those records into memory. It serves them from there if their checksums hold. So they stay what they were before the sync: visible, and not durable. Every later sync of them fails, so nothing is acknowledged by them, and a restart drops them.
+**Fix.** Before it cuts the file, the log reads those records into memory. It serves from there those that stand in for durable records, if their checksums hold. To serve them all was [store-1050](store-1050.md).
 
 To reopen the store would be unsafe, as [store-487](store-487.md) explains. The tests of that bug and of [store-2](store-2.md) now have the disk drop the records, so that they still meet reads that fail.
 

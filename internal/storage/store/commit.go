@@ -269,8 +269,29 @@ func (s *Store) append(r record, body []byte) error {
 	n := int64(seglog.HeaderBytes + at.Meta.Length + at.Body.Length)
 	w.room, w.unmeasured, w.unsaved = w.room-n, w.unmeasured+n, w.unsaved+n
 	s.roomy.Store(w.hasRoom())
+	s.noteStandIns(r, at)
 	s.change(func() { s.apply(r, at) })
 	return nil
+}
+
+// noteStandIns tells the log which parts of a record, that is about to be applied, bring no proof or bytes that the store lacks.
+// The index forgets what they replace, so they must stay readable if their sync fails.
+func (s *Store) noteStandIns(r record, at seglog.Place) {
+	var old row
+	switch r := r.(type) {
+	case *amendRecord:
+		old.record = r.record
+	case *bytesRecord:
+		old, _ = s.either(r.proposal.Ref())
+	case *proofRecord:
+		var proven bool
+		if old, proven = s.either(r.proposal.Ref()); !proven || s.failed.has(old.record) {
+			old.record = seglog.Extent{}
+		}
+	}
+	if s.log.StandIn(at.Meta, old.record); !s.failed.has(old.body) {
+		s.log.StandIn(at.Body, old.body)
+	}
 }
 
 func asFull(err error) error {

@@ -24,6 +24,8 @@ const (
 	slowTicks = 5
 	// hungTicks is as long as a lease with the public timings. The longest single call is a sync of a few megabytes.
 	hungTicks = 20
+	// besideTicks is for a write to a file outside the store. That is two syncs, and may wait for another write to the same file.
+	besideTicks = 4 * hungTicks
 )
 
 // OutOfService reports whether the store is of no use to a cohort for now.
@@ -44,7 +46,7 @@ func (h Health) String() string {
 func (s *Store) Health() Health {
 	longCalls, theirTicks := s.calls.lately()
 	switch waited := s.calls.longest(); {
-	case max(waited, s.besides.longest()) >= hungTicks:
+	case waited >= hungTicks, s.besides.longest() >= besideTicks:
 		return Hung
 	case s.blind.Load():
 		return Unreadable
@@ -80,7 +82,7 @@ func (s *Store) Watch() Health {
 	return health
 }
 
-// Beside counts a write to a file outside the store, without which its peer cannot go on, until the result is called.
+// Beside counts one write to a file outside the store, without which its peer cannot go on, until the result is called.
 // That may take several calls to the disk, so it can make the store Hung, but not Slow.
 func (s *Store) Beside() (ended func()) {
 	group := s.besides.begin()

@@ -101,3 +101,15 @@ func TestAVoteReplacesBytesThatCannotBeRead(t *testing.T) {
 	equal(t, "what the watcher is told", r.Watch(), store.Flawed)
 	equal(t, "what it is told next", r.Watch(), store.Sound)
 }
+
+func TestAWriteBesideTheStoreHasTheTimeOfFourCalls(t *testing.T) {
+	r := inMemory(t, store.Options{})
+	defer r.Beside()()
+	for range 4 * 19 {
+		equal(t, "the health while each sync may still be in time", r.Watch(), store.Sound)
+	}
+	for range 5 {
+		r.Watch()
+	}
+	equal(t, "the health", r.Health(), store.Hung)
+}

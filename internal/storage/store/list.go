@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/storage/store/index"
 	"lanternpost.org/lanternpost/internal/wire/fingerprint"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -97,7 +99,7 @@ func (s *Store) queue(ks keyspace, length *int64, after proof.Ref, limit int) ([
 
 // Pendings returns, for each block in prefix that comes after the given one,
 // its highest pending proposal of a term before the given one, if that is above
-// its newest proof.
+// its newest proof. Like PendingOf, it passes over those that a failed sync has dropped.
 func (s *Store) Pendings(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) ([]proof.Proposal, error) {
 list:
 	for {
@@ -122,7 +124,7 @@ list:
 // PendingOf lists up to limit of a block's pending proposals, the highest first. Unlike Pendings, it does not pass over the superseded.
 func (s *Store) PendingOf(block proof.BlockID, limit int) ([]proof.Ref, error) {
 	return view(s, func() (refs []proof.Ref, _ error) {
-		for ref := range s.rows(reversed(pendingSpace.block(block))) {
+		for ref := range s.votes(reversed(pendingSpace.block(block))) {
 			if refs = append(refs, ref); len(refs) == limit {
 				break
 			}
@@ -167,6 +169,17 @@ func (s *Store) ScanPending(prefix proof.Prefix, after proof.Ref, before proof.T
 	return refs, next, err
 }
 
+// votes walks through pending proposals, less those that a failed sync has dropped. No vote was given for those.
+func (s *Store) votes(keys index.Range) iter.Seq2[proof.Ref, row] {
+	return func(yield func(proof.Ref, row) bool) {
+		for ref, r := range s.rows(keys) {
+			if !s.log.Dropped(r.record) && !yield(ref, r) {
+				return
+			}
+		}
+	}
+}
+
 // Holds reports whether the store has the bytes of a proposal, proven or pending.
 func (s *Store) Holds(ref proof.Ref) (bool, error) {
 	return view(s, func() (bool, error) {
@@ -193,8 +206,8 @@ func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before pro
 func (s *Store) somePendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref, last proof.BlockID, more bool) {
 	var newest proof.Revision
 	seen := 0
-	for key := range s.index.Walk(from(pendingSpace.within(prefix), pendingSpace.block(after).To)) {
-		ref, n := refOf(key), len(refs)
+	for ref := range s.votes(from(pendingSpace.within(prefix), pendingSpace.block(after).To)) {
+		n := len(refs)
 		if seen++; ref.Block != last {
 			if full := n > 0 && n == limit; full || seen > pageKeys {
 				return refs, last, !full

@@ -85,21 +85,6 @@ type segment struct {
 	number uint32
 	marker uint64
 	size   atomic.Uint32
-	cut    atomic.Pointer[tail] // what a failed sync has had cut off the file
-}
-
-// A tail is the end of a segment, in memory.
-type tail struct {
-	offset uint32
-	bytes  []byte
-}
-
-// read fills buf with the bytes at e, if the tail has them whole.
-func (t *tail) read(e Extent, buf []byte) bool {
-	if t == nil || e.Offset < t.offset || int(e.Offset-t.offset) > len(t.bytes) {
-		return false
-	}
-	return copy(buf, t.bytes[e.Offset-t.offset:]) == len(buf) && checksum(buf) == e.CRC
 }
 
 func (s *segment) at(offset uint32) Position { return Position{s.number, offset, s.marker} }
@@ -113,6 +98,9 @@ type Log struct {
 	folder   Folder
 	segments atomic.Pointer[[]*segment] // oldest first; replaced, never changed
 	synced   atomic.Pointer[Position]   // changed only under mu
+
+	cut      atomic.Pointer[tail] // what a failed sync has had cut off
+	standIns standIns
 
 	inspected atomic.Uint64 // how many segments Inspect has looked for in turn
 	suspect   atomic.Uint32 // the segment of which a read has last failed
@@ -267,9 +255,15 @@ func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
 		buf = make([]byte, e.Length)
 	}
 	buf = buf[:e.Length]
+	if t := l.cut.Load(); t.covers(e) {
+		if l.Dropped(e) || !t.read(e, buf) {
+			return nil, fmt.Errorf("%w: %s at %d: cut off after a failed sync", ErrUnreadable, s.name, e.Offset)
+		}
+		return buf, nil
+	}
 	if n, err := s.ReadAt(buf, int64(e.Offset)); n < len(buf) {
-		if s.cut.Load().read(e, buf) {
-			return buf, nil
+		if l.cut.Load().covers(e) { // just now
+			return l.Read(e, buf)
 		}
 		l.suspect.Store(s.number)
 		kind := ErrUnreadable
@@ -390,6 +384,7 @@ func (l *Log) SyncTo(target Position) error {
 		return l.fail(err)
 	}
 	l.synced.Store(&end)
+	l.standIns.forget(end)
 	seal := binary.BigEndian.AppendUint32(nil, end.Offset)
 	// The records are safe without their seal, so a full disk need not fail the sync.
 	_, _ = l.write(header{kind: kindSeal, metaBytes: uint32(len(seal)), metaCRC: checksum(seal)}, seal, nil)
@@ -416,13 +411,13 @@ func (s *segment) flush(end Position) error {
 
 // fail stops the log for good. It also cuts off what a failed sync left in
 // doubt, which a restart would otherwise find in the system's cache and trust.
-// Those records stay readable, like any that await a sync, since the index has let them take the place of durable ones.
+// Only what stands in for something durable stays readable: see [Log.StandIn].
 func (l *Log) fail(err error) error {
 	if s := l.last(); errors.Is(err, ErrSync) && s.number == l.Synced().Segment {
 		from := l.Synced().Offset
 		doubtful := make([]byte, s.size.Load()-from)
 		n, _ := s.ReadAt(doubtful, int64(from)) // what the system has dropped already stays unreadable
-		s.cut.Store(&tail{from, doubtful[:n]})
+		l.cut.Store(&tail{l.Synced(), doubtful[:n]})
 		err = errors.Join(err, s.Truncate(int64(from)))
 	}
 	if errors.Is(err, ErrSync) && l.OnFailedSync != nil {
