@@ -156,6 +156,7 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 }
 
 func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {
+	o.NoBytes = false // those are the manifest's
 	started := time.Now()
 	block, err := a.get(ctx, a.blocks, name, o)
 	if err != nil {
@@ -249,5 +250,6 @@ func (f *Folder) find(ctx context.Context, path string) (found Entry, err error)
 // Read yields the bytes of a file from one offset up to another, a chunk at a time, and fetches
 // only the chunks that hold them. They must not be changed. An error is the last thing it yields.
 func (f *Folder) Read(ctx context.Context, file Entry, from, to int64) iter.Seq2[[]byte, error] {
-	return f.source(ctx).file(file, max(from, 0), min(to, file.Size))
+	within := func(offset int64) int64 { return min(max(offset, 0), file.Size) }
+	return f.source(ctx).file(file, within(from), within(to))
 }

@@ -75,6 +75,9 @@ type Network struct {
 // Dial prepares to use a network. It connects to nobody until a call needs it.
 // If it meets a node of another version, it warns through the default logger.
 func Dial(c Config) (*Network, error) {
+	if c.Genesis == nil {
+		return nil, fmt.Errorf("%w: the Config has no Genesis", ErrBadInput)
+	}
 	n := &Network{
 		config:    c,
 		verifier:  proof.NewVerifier(c.Genesis, provenMemory),

@@ -358,6 +358,9 @@ These were fixed after `df229703`:
 - [archive-1012](bugs/archive-1012.md): `wget -r` saved `a%20b` as `a b`, over the file of that name
 - [client-1018](bugs/client-1018.md): `IfUnwritten` without `IfAbsent` wrote with no condition
 - [archive-1010](bugs/archive-1010.md): After a write-off, the 412 for `If-Match: *` or a list of tags lacked the gap
+- [archive-1004](bugs/archive-1004.md): `Archive.Open` with `NoBytes` called a sound folder no folder
+- [archive-1005](bugs/archive-1005.md): `Folder.Read` panicked on a reversed range with extreme offsets
+- [client-1006](bugs/client-1006.md): `Dial` panicked without a genesis
 - [archive-767](bugs/archive-767.md): `add` saved a disk that was unmounted during the upload as a deletion
 - [archive-768](bugs/archive-768.md): An `add` under a free name overlooked two kinds of rival
 - [archive-769](bugs/archive-769.md): After a write-off, `If-Match: *` and lists of tags still got 503
