@@ -299,6 +299,9 @@ These were fixed after `df229703`:
 - [stewards-910](bugs/stewards-910.md): Running stewards whose disks came back as older copies began a second history
 - [outside-822](bugs/outside-822.md): `up` did not resume if a steward had lost only its key
 - [outside-913](bugs/outside-913.md): `up` did not resume if a steward could not start though its key was not known to be lost
+- [outside-1070](bugs/outside-1070.md): `up` advised moving away the folder with the only key and ledger
+- [outside-1071](bugs/outside-1071.md): `up` misjudged whether enough stewards could serve
+- [outside-1072](bugs/outside-1072.md): Under `up`, a steward restored from before a replacement exited if the successor was lost
 - [outside-724](bugs/outside-724.md): `up` did not resume if a replaced steward was lost just after `df229703` had moved its port
 - [archive-960](bugs/archive-960.md): `move` overlooked a later term that only a far cohort knew of
 - [stewards-963](bugs/stewards-963.md): Restored stewards took the level of an idle network back to 5

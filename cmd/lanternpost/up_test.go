@@ -174,6 +174,29 @@ func TestUpResumesThoughAStewardCannotStart(t *testing.T) {
 	n.owner(t).put("deed", "after")
 }
 
+func TestUpServesReadsThoughTwoStewardsHaveLostTheirFolders(t *testing.T) {
+	n := ownNetwork(t, "--peers", "4")
+	n.owner(t).put("deed", "before")
+	check(t, n.stop())
+	check(t, os.RemoveAll(filepath.Join(n.dir, "steward-2")))
+	check(t, os.RemoveAll(filepath.Join(n.dir, "steward-3")))
+	n.resume(t)
+	n.expectSaid(t, "takes no writes, since too few stewards can serve")
+	n.stranger(t).eventually("before", "get", "deed", "--allow-unconfirmed")
+}
+
+func TestUpAdvisesOnlyToMendItsOnlySteward(t *testing.T) {
+	n := ownNetwork(t, "--peers", "4", "--stewards", "1")
+	check(t, n.stop())
+	n.spoil(t, "steward-1")
+	n.resume(t)
+	log, err := os.ReadFile(n.logPath())
+	check(t, err)
+	if said := string(log); strings.Contains(said, "move it away") || !strings.Contains(said, "too few stewards can serve: steward-1 cannot start") {
+		t.Errorf("up says: %s", said)
+	}
+}
+
 func TestUpServesReadsAndBeginsNoSecondHistoryIfOnlyBackupsCanStart(t *testing.T) {
 	n := ownNetwork(t, "--peers", "4")
 	check(t, n.stop())

@@ -31,7 +31,7 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 		return err
 	}
 	for _, node := range nodes {
-		args := []string{string(node.Role), "--home", node.Dir, "--genesis", n.GenesisPath(), "--listen", node.Listen}
+		args := []string{string(node.Role), "--home", node.Dir, "--genesis", n.GenesisFor(node), "--listen", node.Listen}
 		if node.Role == localnet.Steward {
 			args = append(args, "--consensus", node.Consensus)
 			for _, lost := range n.LostStewards {

@@ -136,23 +136,21 @@ func awaitStewards(ctx, starting context.Context, n *localnet.Network, c *client
 	written := make(chan error, 1)
 	writing.Go(func() { written <- awaitWrites(starting, n, c) })
 
-	for left, told := len(stewards), 0; ; {
-		if len(n.AwaitedStewards) > 0 {
-			s := n.AwaitedStewards[0]
-			return fmt.Errorf("%w, since %s %w; mend its folder, or move it away to give up what only it has, and start again", errNoLedger, s.Name, s.Why)
-		} else if left < n.Genesis.Stewards.Quorum() {
-			return fmt.Errorf("%w, since too many stewards have ended; mend their folders, and start again", errNoLedger)
+	for told := 0; ; {
+		if err := n.CheckCouncil(); err != nil {
+			return fmt.Errorf("%w, since %w; mend what is wrong, and start again", errNoLedger, err)
 		}
 		for _, lost := range n.LostStewards[told:] {
-			warn("%s %v, so the other stewards go on without %v; mend or replace it before another is lost", lost.Name, lost.Why, lost.ID)
+			if !n.HasRetired(lost.ID) {
+				warn("%s %v, so the other stewards go on without %v; mend or replace it before another is lost", lost.Name, lost.Why, lost.ID)
+			}
 		}
 		told = len(n.LostStewards)
 		select {
 		case err := <-written:
 			return err
 		case node := <-ended:
-			left--
-			if n.Miss(node, errors.New("cannot start")); len(n.LostStewards) > told && left >= n.Genesis.Stewards.Quorum() {
+			if n.Miss(node, errors.New("cannot start")); len(n.LostStewards) > told && n.CheckCouncil() == nil {
 				others := n.StopStewards()
 				if err := startNodes(n, others); err != nil {
 					return err

@@ -94,6 +94,7 @@ type Network struct {
 	AwaitedStewards []LostSteward // and wait for these, whose folders may have more of the ledger
 
 	changes []proof.Succession // of council, as far as any steward's folder knew when the network was opened
+	knowing string             // that folder
 
 	ports ports.Pool
 	lock  io.Closer // on the folder

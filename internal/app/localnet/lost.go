@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 
 	"lanternpost.org/lanternpost/internal/steward"
@@ -26,7 +27,7 @@ func (n *Network) findLostStewards() {
 	kept := n.Genesis
 	for _, node := range n.All(Steward) {
 		if g, err := home.Genesis(node.Dir); err == nil && len(g.Successions) > len(n.changes) {
-			kept, n.changes = g, g.Successions
+			kept, n.changes, n.knowing = g, g.Successions, node.Dir
 		}
 	}
 	faults := make(map[*Node]error)
@@ -114,11 +115,50 @@ func (n *Network) isMissed(node *Node) bool {
 	return slices.ContainsFunc(slices.Concat(n.LostStewards, n.AwaitedStewards), func(s LostSteward) bool { return s.Name == node.Name })
 }
 
+// council returns the present council.
+func (n *Network) council() proof.Council {
+	if len(n.changes) == 0 {
+		return n.Genesis.Stewards
+	}
+	return n.changes[len(n.changes)-1].Stewards
+}
+
+// HasRetired reports whether a steward has no seat in the present council.
+func (n *Network) HasRetired(id proof.Key) bool { return n.council().Seat(id) < 0 }
+
+// CheckCouncil says why the ledger cannot go on, if a steward is awaited or the present council has no quorum
+// without those that are missed. A member that runs elsewhere is taken to serve.
+func (n *Network) CheckCouncil() error {
+	var missed []string
+	for _, s := range slices.Concat(n.AwaitedStewards, n.LostStewards) {
+		if !n.HasRetired(s.ID) {
+			missed = append(missed, fmt.Sprintf("%s %v", s.Name, s.Why))
+		}
+	}
+	if council := n.council(); len(council)-len(missed) < council.Quorum() {
+		return fmt.Errorf("too few stewards can serve: %s", strings.Join(missed, "; "))
+	} else if len(n.AwaitedStewards) > 0 {
+		return errors.New(strings.Join(missed[:len(n.AwaitedStewards)], "; "))
+	}
+	return nil
+}
+
+// GenesisFor returns the genesis file to start a node with. A steward refuses to go on without one that it has never
+// heard of, so if any is lost, a backup from before a change of council gets the file of a steward that knows of it.
+func (n *Network) GenesisFor(node *Node) string {
+	if node.Role == Steward && len(n.LostStewards) > 0 {
+		if own, err := home.Genesis(node.Dir); err == nil && len(own.Successions) < len(n.changes) {
+			return home.GenesisPath(n.knowing)
+		}
+	}
+	return n.GenesisPath()
+}
+
 // checkExcusable returns an error if the others might begin a second history without a steward. A vote on a block follows
 // a quorum's votes on the one before. So if none of the others has got that far, they have come back from backups.
 func (n *Network) checkExcusable(node *Node) error {
-	if len(n.changes) > 0 && n.changes[len(n.changes)-1].Stewards.Seat(node.seated()) < 0 {
-		return nil // it has retired, and nobody waits for it
+	if n.HasRetired(node.seated()) {
+		return nil // nobody waits for it
 	}
 	own, err := steward.LastVoted(node.Dir, node.seated())
 	if err != nil && !errors.Is(err, syscall.ENOTDIR) {
@@ -134,7 +174,7 @@ func (n *Network) checkExcusable(node *Node) error {
 		}
 	}
 	if own > reached+1 {
-		return fmt.Errorf("has voted on block %d, where the others have come only to %d", own, reached)
+		return fmt.Errorf("has voted on block %d, where no other that can serve is past block %d", own, reached)
 	}
 	return nil
 }

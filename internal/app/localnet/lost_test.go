@@ -141,3 +141,32 @@ func TestASuccessorThatRunsElsewhereIsNotMissed(t *testing.T) {
 		t.Errorf("the others would go on without %v", node.seated())
 	}
 }
+
+func TestOnlyThePresentCouncilCountsForAQuorum(t *testing.T) {
+	var founders proof.Council
+	for i := range byte(5) {
+		founders = append(founders, proof.Steward{Contact: proof.Contact{ID: proof.Key{i + 1}}})
+	}
+	n := &Network{Genesis: &proof.Genesis{Stewards: founders}, changes: []proof.Succession{{Stewards: founders[:4]}}}
+	for i, seat := range []int{4, 1, 2} {
+		n.LostStewards = append(n.LostStewards, LostSteward{ID: founders[seat].ID, Why: errNoKey})
+		if err := n.CheckCouncil(); (err == nil) != (i < 2) {
+			t.Errorf("without a retired steward and %d of four serving ones: %v", i, err)
+		}
+	}
+}
+
+func TestABackupFromBeforeAReplacementIsToldOfTheSuccessorThatIsLost(t *testing.T) {
+	n, successor := replaceASteward(t, func(n *Network) error { return home.SetGenesis(n.All(Steward)[2].Dir, n.Genesis) })
+	if err := os.RemoveAll(n.All(Steward)[0].Dir); err != nil {
+		t.Fatal(err)
+	}
+	n = open(t, n.Dir)
+	file, err := os.ReadFile(n.GenesisFor(n.All(Steward)[2]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if g, err := proof.ParseGenesis(file); err != nil || len(g.Successions) != 1 || g.Successions[0].Stewards.Seat(successor) < 0 {
+		t.Errorf("it would refuse to go on without the successor, whom its genesis does not have (%v)", err)
+	}
+}
