@@ -18,6 +18,7 @@ func TestAFolderOpensWithOptionsThatAskForNoBytes(t *testing.T) {
 func TestAReversedRangeOfAFileIsEmpty(t *testing.T) {
 	a, _ := newArchive()
 	dir := t.TempDir()
+	write(t, dir+"/first in the pack", noise(20))
 	write(t, dir+"/small", noise(10))
 	write(t, dir+"/large", noise(3<<20))
 	f, _ := add(t, a, dir, "tree")
