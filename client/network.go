@@ -62,7 +62,7 @@ type Network struct {
 	line          flow.Line
 	reads, writes *flow.Limit
 	setbacks      *flow.Counters
-	unsavedAt     atomic.Pointer[time.Time] // when the last write failed, if it did
+	unsavedUntil  atomic.Pointer[time.Time] // how long the verdict tells of the last write, if that failed
 
 	// What calls leave running after they return.
 	background context.Context

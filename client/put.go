@@ -166,8 +166,9 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	link, finish := call.link, func() {}
 	w.Linger = func(work func()) { finish = work }
 	defer c.network.diagnose(ctx, &id)(&err)
+	began := time.Now()
 	saved, err := c.network.quorum.Write(link, w)
-	if c.network.noteWrite(ctx, err); err != nil {
+	if c.network.noteWrite(ctx, time.Since(began), err); err != nil {
 		return nil, err
 	}
 	if call.lacksAnswers() {

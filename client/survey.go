@@ -128,18 +128,19 @@ func (n *Network) survey(ctx context.Context) (s survey.Surveyor, link rpc.Link,
 }
 
 func (n *Network) surveyor() survey.Surveyor {
-	at := n.unsavedAt.Load()
-	unsaved := at != nil && time.Since(*at) < n.config.Genesis.Timing.Lease.Std()
+	until := n.unsavedUntil.Load()
+	unsaved := until != nil && time.Now().Before(*until)
 	return survey.Surveyor{Verifier: n.verifier, Routes: n.quorum, Unsaved: unsaved}
 }
 
 // noteWrite keeps the verdict from being OK just after a write has failed for want of the network.
-func (n *Network) noteWrite(ctx context.Context, err error) {
+// That lasts for a lease and for as long as the write took, since the next may take as long to fail.
+func (n *Network) noteWrite(ctx context.Context, took time.Duration, err error) {
 	switch {
 	case err == nil:
-		n.unsavedAt.Store(nil)
+		n.unsavedUntil.Store(nil)
 	case errors.Is(ctx.Err(), context.Canceled):
 	case errors.Is(err, ErrRefused), errors.Is(err, ErrUnknown):
-		n.unsavedAt.Store(new(time.Now()))
+		n.unsavedUntil.Store(new(time.Now().Add(n.config.Genesis.Timing.Lease.Std() + took)))
 	}
 }

@@ -347,6 +347,7 @@ These were fixed after `df229703`:
 - [repair-541](bugs/repair-541.md): A peer that had moved was blamed for an omission while the stewards were stuck
 - [stewards-661](bugs/stewards-661.md): After a power cut, one steward with an unreadable file stopped the ledger
 - [verdict-662](bugs/verdict-662.md): With a short `--timeout`, `findings` passed off a few peers as the whole network
+- [verdict-1040](bugs/verdict-1040.md): A gateway said `ok` between two of its own writes that were both refused
 - [reads-627](bugs/reads-627.md): A read that raced a put over a tombstone was refused at once
 - [archive-628](bugs/archive-628.md): A `move` that mends a lost copy can leave the block on that old revision
 - [archive-625](bugs/archive-625.md): `add` saved an unmounted disk as a deletion unless its mount point was bare and untouched
