@@ -13,7 +13,7 @@ Independent tests and readings of the code had left suspicions that nobody had f
 | A vote that a change of council voids reads "carried". | Fixed as [stewards-341](bugs/stewards-341.md). |
 | Two overlapping replacements once left a steward saying that it was not in the council. | Not repeated in ten pairs of replacements, on two networks. The second was voted in 5 to 9 s after the first, with newcomers that waited, restarted, or were off or paused, and once with a rival motion. The whole new council had caught up within 20 s each time. |
 | The lab's scripted liars never falsify `Sample`, `Acks`, `Salvaged`, `Missing` or `Status`. | Still so, and not tried on real processes. The simulator's liars do falsify `Acks`. Tests of single lies have shown [repair-474](bugs/repair-474.md) and [verdict-478](bugs/verdict-478.md). |
-| Liars that stall had no `omission` finding after 150 s, twice. | Not repeated with the local timers. In two runs of nine peers, peers logged an `omission` for both liars within 75 s. With the public timers 150 s is too soon, since silence is [excused for 20 minutes](audits.md). |
+| Liars that stall had no `omission` finding after 150 s, twice. | Not repeated with the local timers. In two runs of nine peers, peers logged an `omission` for both liars within 75 s. With the public timers 150 s is too soon, since silence is [excused for 20 minutes](audits.md). One run with those timers had none after 21.5 minutes, which leaves little time for the three failed audits that must follow. A longer run was not tried. |
 | Four racing writes ended with 504 in rolling upgrades. | Not tried. Racing writes also ended with an unknown outcome in the handover below, with no upgrade. |
 | Forks, write-offs, losses and stores of over 128 segments had not been taken across an upgrade. | Each has now been, once, with no loss or wrong answer. See [below](#upgrades). |
 | Damaged stamps and certificates are never reported. | Fixed as [store-383](bugs/store-383.md). |
