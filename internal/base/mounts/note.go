@@ -42,6 +42,17 @@ func (points Points) Note(dir string) error {
 	return durable.WriteFile(path, note, 0o600)
 }
 
+// movedTo returns a folder's own point, as it is once the folder has another path. One that a link leads to stays where it was.
+func (p point) movedTo(dir string) point {
+	if dir, _ = filepath.Abs(dir); dir == p.step {
+		return p
+	} else if _, err := os.Readlink(dir); err != nil {
+		p.dir, _ = filepath.EvalSymlinks(dir)
+	}
+	p.step = dir
+	return p
+}
+
 // CheckNoted is [Points.Check] for those that were last noted for a folder. A note that cannot be read fails it too.
 func CheckNoted(dir string) error {
 	path := notePath(dir)
@@ -53,11 +64,7 @@ func CheckNoted(dir string) error {
 	for line := range bytes.Lines(note) {
 		var p point
 		_, err := fmt.Sscanf(string(line), noteLine, &p.dir, &p.step, &p.beneath)
-		if err == nil && notePath(p.step) != path { // the note has been moved, so any disk of the folder's own will do
-			away = away || len(Of(dir).own(dir)) == 0
-		} else {
-			away = away || err != nil || p.isBare()
-		}
+		away = away || err != nil || p.movedTo(dir).isBare()
 	}
 	if away {
 		return fmt.Errorf("%w; mount it again, or delete the file %s beside the folder to go on without it", ErrUnmounted, filepath.Base(path))

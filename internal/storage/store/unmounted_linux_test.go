@@ -234,6 +234,30 @@ func TestAStoreWhoseHomeHasMovedGoesByTheDiskAtItsNewPlace(t *testing.T) {
 	})
 }
 
+func TestAStoreWaitsForItsDiskUnderAnyNameOfItsHome(t *testing.T) {
+	onTmpfs(t, 64<<20, func(dir string) {
+		for _, linked := range []bool{true, false} {
+			home, outer := must(os.MkdirTemp(dir, "")), must(os.MkdirTemp(dir, ""))
+			r, point := &rig{t: t, dir: home + "/store"}, home+"/store"
+			if linked {
+				mountNewDisk(outer)
+				point = outer + "/disk"
+				check(errors.Join(os.Mkdir(point, 0o700), os.Symlink(point, r.dir)))
+			} else {
+				check(os.Mkdir(point, 0o700))
+				mountNewDisk(point) // which the store's disk will lie over
+			}
+			mountNewDisk(point)
+			r.open()
+			check(errors.Join(r.Close(), syscall.Unmount(point, syscall.MNT_DETACH), os.Symlink(home, home+".link")))
+			if s, err := store.Open(home+".link/store", store.Options{}); !errors.Is(err, mounts.ErrUnmounted) {
+				t.Errorf("a store that is linked (%v) opens without its disk: %v", linked, err)
+				s.Close()
+			}
+		}
+	})
+}
+
 func TestAStoreGoesOnWithADiskThatWasMountedOverItself(t *testing.T) {
 	onTmpfs(t, 64<<20, func(dir string) {
 		r := &rig{t: t, dir: must(os.MkdirTemp(dir, ""))}
