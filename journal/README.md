@@ -52,7 +52,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
 - [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy
 - [store-477](bugs/store-477.md): A store whose index was lost before its first upgrade can report a pruned revision as lost
-- [repair-1031](bugs/repair-1031.md): The last newcomers to a cohort can report as lost what its leavers are still sending
 - [protocol-479](bugs/protocol-479.md): An exported proof becomes unanchored once its stewards have been replaced
 - [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
 - [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count
@@ -224,6 +223,8 @@ These were fixed after `df229703`:
 - [reads-894](bugs/reads-894.md): A read gave up on a cohort's leavers after one search that ran out of time
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [reads-1030](bugs/reads-1030.md): Reads were still refused if the leavers were busy, or had left before the write-off time
+- [repair-1031](bugs/repair-1031.md): The last newcomers to a cohort can report as lost what its leavers are still sending
+- [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-740](bugs/transport-740.md): Calls to one stalled cohort made a gateway refuse calls to sound cohorts
 - [reads-741](bugs/reads-741.md): A fresh read could return a revision that the next fresh read did not
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored

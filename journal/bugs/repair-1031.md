@@ -1,6 +1,6 @@
 # repair-1031: The last newcomers to a cohort can report as lost what its leavers are still sending
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent record of calls, and the search for the cause of [reads-1030](reads-1030.md), both on the real programs.
 
@@ -8,10 +8,16 @@ Status: open.
 
 **Cause.** A member fetches from the present members, and from the former ones whose lists its own handover has begun to merge (`Pull.Merge`). A handover needs only t members. By then five were quick successors, so the last two newcomers met no leaver, and asked none. A build that logged each merge showed this: those two reported the losses, and the five that had met leavers reported none.
 
-By reading, there is a second way to the same report. Only present members are asked what they hold, so a busy leaver counts as pleading and never as vouching, and puts the report off for only four handovers' waits.
+There was a second way to the same report. Only present members were asked what they hold, so a busy leaver counted as pleading and never as vouching, and put the report off for only four handovers' waits.
 
-**Fix.** None has been built. A download could also ask the other members of the terms that it took over from, or those whom its fellows name. But most of those lost their seats by dying, and each could cost a download a timeout and delay the report of a true loss, so the change needs measuring.
+**Fix.** Once a revision has been missed for a quarter of its wait, the member lists the cohort's leavers: those that it knows, and those that more than f members name. It asks the ones that it has not met about the late revisions of the page, and keeps as former holders those that claim any or are busy. If one is new, the page's reports wait for the next sweep. A download that misses nothing asks nobody more.
 
-**Cost.** None.
+Busy former holders are now asked what they hold, and more than f of them vouch as more than f members do. The two are counted apart, so that a liar who has left does not add to those who sit.
 
-**Test.** `TestANewcomerAsksALeaverThatItsHandoverDidNotMeet` in `internal/protocol/repair`.
+**What failed first.** The first build asked only the leavers that the member knew itself, and kept all that answered. On the real programs the last newcomer still reported 42 losses, after about a minute: it knew one leaver, which was busy and could only plead. And leavers that held nothing were asked for a lost revision for ever, which `TestARevisionWithNoCopyIsReportedLostUntilOneTurnsUp` caught.
+
+**Cost.** While revisions are late, a seat's fetching can stand still for two timeouts of 3 s, twice in a handover's wait, if members and leavers are silent. A report can come that much later, or one sweep later if a leaver has just been found. An unmet leaver that is busy for ever makes the wait four times as long, as a met one did. More than f leavers that claim the bytes and are busy for ever put the report off for a day, as more than f members can, even if they sat in different terms.
+
+**What is left.** If at most f leavers have the bytes, and are too busy to send them for four waits, the loss is still reported until the bytes come. They cannot be told from liars.
+
+**Test.** `TestANewcomerAsksALeaverThatItsHandoverDidNotMeet`, `TestALeaverThatIsFoundLateIsTriedBeforeALossIsReported`, `TestBusyLeaversPutOffAReportForLongOnlyIfMoreThanFVouch` and `TestAnUnmetLeaverThatIsDeadOrLiesDoesNotHideALoss` in `internal/protocol/repair`.

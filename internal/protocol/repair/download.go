@@ -47,6 +47,7 @@ type holder struct {
 	custody []wire.Custody // what it said of the page; nil if it has not said
 	busy    time.Duration  // how long we have waited for it, and expect to for the parts that it owes
 	took    time.Duration  // over its last part
+	former  bool           // it has no seat in the cohort
 	overdue bool           // with a part, and so it is given no other
 	failed  bool           // it is asked no more
 	refused bool           // it has said that it is busy
@@ -107,7 +108,7 @@ func (d *download) survey(route *wire.Route, page []store.Entry) {
 		}
 	}
 	for _, c := range d.r.former.after(members, route.Charter.Prefix) {
-		h := &holder{Contact: c, custody: said[c.ID], took: patience / wire.MaxPieces}
+		h := &holder{Contact: c, custody: said[c.ID], former: route.Charter.Seat(c.ID) < 0, took: patience / wire.MaxPieces}
 		d.holders = append(d.holders, h)
 		for _, w := range d.queue {
 			if h.claims(w) {

@@ -18,6 +18,7 @@ const (
 	// pleaded means that somebody who may have them was busy. All such may be lying.
 	pleaded
 	// vouched means that more than f members say that they have them, and were only busy or late. Within f, one of those is honest.
+	// More than f former members do too. They are counted apart, or one liar who has left would tip the balance for f who sit.
 	vouched
 )
 
@@ -30,27 +31,29 @@ const longestVouching = 24 * time.Hour
 
 // excuse returns the excuse for the i'th revision of the page, once the download has run.
 func (d *download) excuse(i int) (e excuse) {
-	vouchers := 0
+	members, former := 0, 0
 	for _, h := range d.holders {
 		claims := h.custody != nil && h.custody[i] == wire.Has
-		if claims && !h.faulty {
-			vouchers++
+		if claims && !h.faulty && h.former {
+			former++
+		} else if claims && !h.faulty {
+			members++
 		}
 		if h.refused && !h.faulty && (claims || h.custody == nil) {
 			e = pleaded
 		}
 	}
-	if vouchers > d.r.genesis.Faults() {
+	if max(members, former) > d.r.genesis.Faults() {
 		return vouched
 	}
 	return e
 }
 
-// surveyTheBusy hears out the busy members that the first survey did not wait for, if some of the page has not come.
-func (d *download) surveyTheBusy(route *wire.Route, page []store.Entry) {
+// surveyTheBusy hears out the busy holders that the first survey did not ask or wait for, if some of the page has not come.
+func (d *download) surveyTheBusy(page []store.Entry) {
 	var unheard []proof.Contact
 	for _, h := range d.holders {
-		if h.refused && h.custody == nil && route.Charter.Seat(h.ID) >= 0 {
+		if h.refused && h.custody == nil {
 			unheard = append(unheard, h.Contact)
 		}
 	}

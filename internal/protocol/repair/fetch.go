@@ -54,6 +54,9 @@ type sweep struct {
 	triesClaims bool      // this sweep does, should the store be full
 	triedClaims time.Time // when the last such sweep ended
 
+	unmet       []proof.Contact // leavers that are not known to hold anything, and have not failed to answer
+	listedUnmet time.Time
+
 	missed, stuck int // revisions that nobody served, in this sweep and the last
 	// Whether a loss found no room in the book, in this sweep and the last.
 	overflows, overflowed bool
@@ -220,13 +223,16 @@ func (r *Repairer) searchWhileFull(link rpc.Link, s *sweep, first *download, pag
 
 // timeMisses notes what a download that has run to its end did not get, and reports what has been missed for long enough.
 func (r *Repairer) timeMisses(s *sweep, d *download, page []store.Entry) {
-	d.surveyTheBusy(s.route, page)
+	d.surveyTheBusy(page)
 	r.noteWorked()
 	var overdue []store.Entry
 	for i, e := range page {
 		if r.wants(e.Ref) && !slices.Contains(d.dropped, e.Ref) && r.noteMissed(s, e.Ref, d.excuse(i)) {
 			overdue = append(overdue, e)
 		}
+	}
+	if d.seekDeparted(s, page) { // so nothing more is reported until the next sweep has tried them
+		overdue = slices.DeleteFunc(overdue, func(e store.Entry) bool { return !r.hasWaited(e.Ref) })
 	}
 	r.dropHalfPruned(d.link, s.route, overdue)
 	for _, e := range overdue {

@@ -14,7 +14,7 @@ const (
 	formerNote       = "repair/former"
 )
 
-// formerHolders are the members of earlier terms that handovers have met, who may have bytes that no
+// formerHolders are the members of earlier terms that handovers or searches have met, who may have bytes that no
 // present member has. The store keeps them, or after a restart those bytes would be called lost without asking.
 type formerHolders struct {
 	mu      sync.Mutex
@@ -46,13 +46,16 @@ func (f *formerHolders) save(s *store.Store) {
 	}
 }
 
-func (f *formerHolders) remember(s seat) {
+// remember reports whether the holder is new to the list.
+func (f *formerHolders) remember(s seat) (isNew bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	same := func(o seat) bool { return o.prefix == s.prefix && o.member.ID == s.member.ID }
 	f.unsaved = f.unsaved || !slices.ContainsFunc(f.list, func(o seat) bool { return same(o) && slices.Equal(o.member.Addrs, s.member.Addrs) })
+	isNew = !slices.ContainsFunc(f.list, same)
 	f.list = slices.DeleteFunc(f.list, same)
 	f.list = append(f.list[max(len(f.list)-maxFormerHolders+1, 0):], s)
+	return isNew
 }
 
 // after returns the members of a cohort, followed by its latest former holders.

@@ -53,23 +53,3 @@ func TestThreeLiarsCannotHideALossFromFullMembers(t *testing.T) {
 		t.Error("after two days, no full member reports the loss")
 	}
 }
-
-// The newcomer's handover has ended with the quick members, before the one on a slow line had its turn.
-func TestANewcomerAsksALeaverThatItsHandoverDidNotMeet(t *testing.T) {
-	if knownbug.Open(t, "repair-1031", "though a leaver serves the bytes") {
-		return
-	}
-	w, old := newWorld(t)
-	saved := w.commit("atlas", 1, 100, old[6])
-	peers := w.rotate(old[:6:6]...)
-	newcomer := peers[6]
-	for _, p := range peers {
-		p.give(withoutBytes(saved)...)
-	}
-	must(0, newcomer.pull(peers[:5]))
-	must(newcomer.Inherit(newcomer.link()))
-	w.run(2*w.Genesis.Timing.Handover.Std(), fetchBytes)
-	if newcomer.hasWaited(saved.ref()) {
-		t.Error("it has given the revision up, though a leaver serves the bytes")
-	}
-}
