@@ -224,7 +224,6 @@ These were fixed after `df229703`:
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [reads-1030](bugs/reads-1030.md): Reads were still refused if the leavers were busy, or had left before the write-off time
 - [repair-1031](bugs/repair-1031.md): The last newcomers to a cohort can report as lost what its leavers are still sending
-- [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [transport-740](bugs/transport-740.md): Calls to one stalled cohort made a gateway refuse calls to sound cohorts
 - [reads-741](bugs/reads-741.md): A fresh read could return a revision that the next fresh read did not
 - [reads-450](bugs/reads-450.md): One unanchored delete made `ls --json` call every folder unanchored
