@@ -199,7 +199,7 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base)
 		switch {
 		case !newest.Revision.After(on.parent):
 			return errNotNewest(name, on.parent, err)
-		case confirmed(newest) && newest.Kept && m.adopt(newest.Data):
+		case confirmed(newest) && a.keeps(ctx, name, newest.Revision) && m.adopt(newest.Data):
 			saved = newest
 			return nil
 		case change.Content == on.content && !on.holds.Revision.IsZero() || m.adopt(newest.Data): // an order to prune repeats the revision before it; our own write may have been cut short

@@ -29,8 +29,12 @@ func (a *Archive) enlist(ctx context.Context, name string) (e enlisting) {
 	for attempt := 1; ; attempt++ {
 		volumes := a.volumes(ctx, false)
 		e = enlisting{gap: slices.ContainsFunc(volumes, func(v part) bool { return v.gap })}
-		if slices.ContainsFunc(volumes, func(v part) bool { return v.has(name) && !v.frail }) {
-			return e
+		for i := range volumes {
+			if v := &volumes[i]; v.has(name) && !v.frail {
+				if v.frail = !a.keeps(ctx, v.name, v.revision); !v.frail { // a read of the bytes counts copies that await their sync
+					return e
+				}
+			}
 		}
 		open := slices.IndexFunc(volumes, func(v part) bool { return !v.closed || v.frail })
 		if open < 0 {

@@ -216,6 +216,7 @@ type Block struct {
 
 	// Kept means that more members than can be lying say that they hold it. A proof
 	// alone does not show that: its write may have been cut short, or its bytes lost.
+	// In a read with NoBytes and no PeekBytes, they also say that they have synced it.
 	Kept bool
 }
 

@@ -47,7 +47,6 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [repair-471](bugs/repair-471.md): Five bad members can have a former holder release the last copy, and then drop theirs
 - [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
 - [reads-742](bugs/reads-742.md): If members cannot take a proof from its reader, a fresh read can return an unsaved revision that the next does not
-- [store-1052](bugs/store-1052.md): A repeated `add` can take a revision for saved while its proof awaits its sync
 - [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 - [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
 - [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy
@@ -337,6 +336,7 @@ These were fixed after `df229703`:
 - [store-943](bugs/store-943.md): A disk that hung while its peer saved a route was never found hung
 - [store-1050](bugs/store-1050.md): After a failed sync a repeated `add` succeeded for a revision that was only in memory
 - [store-1051](bugs/store-1051.md): A disk whose syncs took 11 s was called hung
+- [store-1052](bugs/store-1052.md): A repeated `add` took a revision for saved while its proof awaited its sync
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside
 - [archive-640](bugs/archive-640.md): `restore` replaced a home's own files

@@ -42,6 +42,10 @@ type Query struct {
 	TakesCaches bool   // the sender will take a hot block's bytes in pieces, from caches
 }
 
+// WantsBytes reports whether the sender is after the bytes, in the reply or in pieces. One who is not may rely
+// on them without seeing them, so a head says Held to it only of what is synced.
+func (m *Query) WantsBytes() bool { return m.MaxBytes > 0 || m.TakesCaches }
+
 func (m *Query) Code(c *codec.Coder) {
 	m.Block.Code(c)
 	m.Revision.Code(c)
@@ -57,7 +61,7 @@ type Head struct {
 	Revision proof.Revision
 	Hash     proof.Hash
 	Size     uint32
-	Held     bool  // the peer has the bytes too
+	Held     bool  // the peer has the bytes too; see [Query.WantsBytes]
 	Forked   bool  // the peer has another proof at this revision
 	Copy     *Copy // if asked for
 

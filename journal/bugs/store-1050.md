@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The log serves only what stands in for a durable record: a stamp, or a copy such as compaction's. The rest cannot be read, and the store does not answer for it even before a read has failed. A handover's list passes over such a proposal, since no vote was given for it.
 
-**Cost.** A map entry for each stamp or copy until its sync. [store-1052](store-1052.md) and [store-1053](store-1053.md) are left.
+**Cost.** A map entry for each stamp or copy until its sync. It left [store-1052](store-1052.md) and [store-1053](store-1053.md).
 
 **Test.** `TestWhatWasNeverDurableIsNotShownAfterAFailedSync` and `TestAProposalThatAFailedSyncHasDroppedHidesNoVote` in `internal/storage/store`.

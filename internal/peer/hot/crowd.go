@@ -98,7 +98,7 @@ func (n *Node) Query(q *wire.Query, member func(wire.Message) wire.Message) wire
 	}
 	asked := q
 	if q.MaxBytes > 0 && n.Crowded(q.Block, q.Revision) {
-		asked = &wire.Query{Block: q.Block, Revision: q.Revision, WithProof: q.WithProof}
+		asked = &wire.Query{Block: q.Block, Revision: q.Revision, WithProof: q.WithProof, TakesCaches: true}
 	}
 	reply := member(asked)
 	head, ok := reply.(*wire.Head)

@@ -39,7 +39,7 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 		}
 		head.Held = e.Held && (e.Size > q.MaxBytes || head.Copy.HasBytes())
 	}
-	head.Held = head.Held && !m.Store.CannotRead(e.Ref)
+	head.Held = head.Held && !m.Store.CannotRead(e.Ref) && (q.WantsBytes() || m.Store.Durable(e.Ref))
 	return head, nil
 }
 

@@ -87,7 +87,7 @@ func (r *read) leaversNamedBy(members []proof.Contact) (named []proof.Contact, l
 func (r *read) holdersAmong(peers []proof.Contact) (holders []fetch.Source, late bool) {
 	ref, asked := r.leavers.ref, r.link.Now()
 	peers = slices.DeleteFunc(peers, func(peer proof.Contact) bool { return slices.Contains(r.leavers.failed, peer.ID) })
-	late = r.inquire(peers, &wire.Query{Block: r.block, Revision: ref.Revision}, r.genesis.Threshold, func(a rpc.Answer) bool {
+	late = r.inquire(peers, &wire.Query{Block: r.block, Revision: ref.Revision, TakesCaches: true}, r.genesis.Threshold, func(a rpc.Answer) bool {
 		head, err := rpc.As[*wire.Head](a)
 		if err != nil || !head.Held || head.Revision != ref.Revision || slices.ContainsFunc(holders, func(s fetch.Source) bool { return s.ID == a.From.ID }) {
 			return false

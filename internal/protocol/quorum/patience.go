@@ -72,7 +72,7 @@ func (r *read) askForProofAlone(s *source) time.Time {
 	if at := s.queryAt.Add(hearOut / 2); at.After(r.link.Now()) {
 		return at
 	}
-	s.proofQuery = &wire.Query{Block: r.block, Revision: r.Revision, WithProof: true}
+	s.proofQuery = &wire.Query{Block: r.block, Revision: r.Revision, WithProof: true, TakesCaches: !r.NoBytes}
 	r.link.Ask(s.Contact, s.proofQuery, callTimeout)
 	return time.Time{}
 }

@@ -125,7 +125,8 @@ func (s *Finder) Where(link rpc.Link, block proof.BlockID, floor proof.Revision,
 
 // whereIn is Where once the cohort has been looked up. Best is the highest revision that a member has proved so far, if any.
 func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, floor proof.Revision, best proof.Verified, o WhereOptions) (*Whereabouts, error) {
-	query := wire.Query{Block: block, Revision: o.Revision, WithProof: true}
+	// It will ask for a sample of the bytes, so it wants to hear of those that await their sync too.
+	query := wire.Query{Block: block, Revision: o.Revision, WithProof: true, TakesCaches: o.NoBytes}
 	if !o.NoBytes {
 		query.MaxBytes = proof.MaxBlockBytes
 	}

@@ -59,6 +59,9 @@ func due(last *time.Time, now time.Time, every time.Duration) bool {
 // proposals that were superseded a while ago, and saves the index. Call it about
 // once a second; with nothing to do it costs a few microseconds.
 func (s *Store) Maintain(now time.Time) error {
+	if s.syncWanted.Swap(false) {
+		_ = s.Sync() // the log keeps a failure, and maintain reports it
+	}
 	err := s.maintain(now)
 	if err != nil && s.recoverFrom(err) {
 		return nil

@@ -39,6 +39,19 @@ func (s *Store) Entry(ref proof.Ref) (Entry, error) {
 	})
 }
 
+// Durable reports whether a revision's proof and bytes would both outlast a power cut, with or without its stamp.
+// It does not wait for a sync, but has the next [Store.Maintain] make one if the answer is no.
+func (s *Store) Durable(ref proof.Ref) bool {
+	durable, _ := view(s, func() (bool, error) { // it is false on an error
+		r := s.revision(ref)
+		return s.log.Durable(r.record) && (r.size == 0 || s.log.Durable(r.body)), nil
+	})
+	if !durable {
+		s.syncWanted.Store(true)
+	}
+	return durable
+}
+
 // Pruned reports whether the store has an order to prune a revision.
 func (s *Store) Pruned(ref proof.Ref) (bool, error) {
 	return view(s, func() (bool, error) { return s.pruned(ref), nil })

@@ -157,6 +157,7 @@ type Store struct {
 	besides    diskCalls // see Beside
 	failed     failedReads
 	saving     atomic.Bool                // a checkpoint has been started in the background
+	syncWanted atomic.Bool                // see Durable
 	marked     atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
 	full       atomic.Bool                // as Full last found it
 	losses     atomic.Uint64              // records found damaged since it was opened

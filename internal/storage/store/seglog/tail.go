@@ -30,9 +30,24 @@ type standIns struct {
 func (s *standIns) forget(synced Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.originals, func(e, _ Extent) bool {
-		return e.Segment < synced.Segment || e.Segment == synced.Segment && e.Offset < synced.Offset
-	})
+	maps.DeleteFunc(s.originals, func(e, _ Extent) bool { return e.beginsBefore(synced) })
+}
+
+func (e Extent) beginsBefore(p Position) bool {
+	return e.Segment < p.Segment || e.Segment == p.Segment && e.Offset < p.Offset
+}
+
+// Durable reports whether a part has been synced, or stands in for one that has. It never waits for the disk.
+func (l *Log) Durable(e Extent) bool {
+	s := &l.standIns
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for synced := l.Synced(); !e.IsZero(); e = s.originals[e] {
+		if e.beginsBefore(synced) {
+			return true
+		}
+	}
+	return false
 }
 
 // StandIn notes that a part which has just been appended repeats or amends an earlier one. It does nothing if either is zero.
