@@ -127,7 +127,7 @@ func (c *Census) ask(peer proof.Contact, batch []saved) []error {
 	var wg sync.WaitGroup
 	wg.Add(len(batch))
 	for i, s := range batch {
-		query := &wire.Query{Block: s.block, Revision: s.revision}
+		query := &wire.Query{Block: s.block, Revision: s.revision, TakesCaches: true} // so that a copy counts before its sync
 		c.Caller.Go(peer, query, askTimeout, func(reply wire.Message, err error) {
 			defer wg.Done()
 			head, err := rpc.As[*wire.Head](rpc.NewAnswer(peer, query, reply, err))
