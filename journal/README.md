@@ -89,6 +89,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
 - [stewards-980](bugs/stewards-980.md): A raise of the level cannot be put off in the last epoch before the named one
+- [outside-1007](bugs/outside-1007.md): After a steward has been replaced, one taken port keeps `up` from resuming
 - [repair-702](bugs/repair-702.md): Each new term can restart a leaver's wait, so `leave` has no bound amid outages
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
 - [transport-100](bugs/transport-100.md): While mute addresses never stop coming, a dial that needs over a second can starve

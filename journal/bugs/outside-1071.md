@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member that runs outside `up` is taken to serve. If it is needed and is off, `up` still exits after three minutes.
 
-**Test.** `TestUpServesReadsThoughTwoStewardsHaveLostTheirFolders` in `cmd/lanternpost`, and `TestOnlyThePresentCouncilCountsForAQuorum` in `internal/app/localnet`.
+**Test.** `TestUpServesReadsThoughTwoStewardsHaveLostTheirFolders` in `cmd/lanternpost`, and `TestOnlyThePresentCouncilCountsForAQuorum`, `TestASuccessorOfWhomNoFolderKnowsHasNotRetired` in `internal/app/localnet`.

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** `up` gave it `--without` with the successor's id. A steward refuses an id that its genesis file does not have, as mistyped.
 
-**Fix.** If any steward is lost, `up` starts one that knows of fewer changes of council with the genesis file of the steward that knows of most. The changes are signed, so it checks them itself.
+**Fix.** If any steward is lost, `up` starts one that knows of fewer changes of council, or has no genesis file, with the genesis file of the steward that knows of most. The changes are signed, so it checks them itself.
 
 **Cost.** None.
 
-**Test.** `TestABackupFromBeforeAReplacementIsToldOfTheSuccessorThatIsLost` in `internal/app/localnet`.
+**Test.** `TestABackupFromBeforeAReplacementIsToldOfTheSuccessorThatIsLost` and `TestAStewardWithNoGenesisIsToldOfTheSuccessorThatIsLost` in `internal/app/localnet`.

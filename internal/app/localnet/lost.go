@@ -123,8 +123,11 @@ func (n *Network) council() proof.Council {
 	return n.changes[len(n.changes)-1].Stewards
 }
 
-// HasRetired reports whether a steward has no seat in the present council.
-func (n *Network) HasRetired(id proof.Key) bool { return n.council().Seat(id) < 0 }
+// HasRetired reports whether a steward is known to have had a seat, and has none now. One of whom no council knows may be in a later one.
+func (n *Network) HasRetired(id proof.Key) bool {
+	served := n.Genesis.Stewards.Seat(id) >= 0 || slices.ContainsFunc(n.changes, func(c proof.Succession) bool { return c.Stewards.Seat(id) >= 0 })
+	return served && n.council().Seat(id) < 0
+}
 
 // CheckCouncil says why the ledger cannot go on, if a steward is awaited or the present council has no quorum
 // without those that are missed. A member that runs elsewhere is taken to serve.
@@ -146,8 +149,9 @@ func (n *Network) CheckCouncil() error {
 // GenesisFor returns the genesis file to start a node with. A steward refuses to go on without one that it has never
 // heard of, so if any is lost, a backup from before a change of council gets the file of a steward that knows of it.
 func (n *Network) GenesisFor(node *Node) string {
-	if node.Role == Steward && len(n.LostStewards) > 0 {
-		if own, err := home.Genesis(node.Dir); err == nil && len(own.Successions) < len(n.changes) {
+	if node.Role == Steward && len(n.LostStewards) > 0 && len(n.changes) > 0 {
+		own, err := home.Genesis(node.Dir)
+		if err == nil && len(own.Successions) < len(n.changes) || errors.Is(err, home.ErrNoGenesis) && !n.isMissed(node) {
 			return home.GenesisPath(n.knowing)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -168,5 +169,38 @@ func TestABackupFromBeforeAReplacementIsToldOfTheSuccessorThatIsLost(t *testing.
 	}
 	if g, err := proof.ParseGenesis(file); err != nil || len(g.Successions) != 1 || g.Successions[0].Stewards.Seat(successor) < 0 {
 		t.Errorf("it would refuse to go on without the successor, whom its genesis does not have (%v)", err)
+	}
+}
+
+func TestAStewardWithNoGenesisIsToldOfTheSuccessorThatIsLost(t *testing.T) {
+	n, _ := replaceASteward(t, func(n *Network) error { return os.RemoveAll(home.GenesisPath(n.All(Steward)[2].Dir)) })
+	if err := os.RemoveAll(n.All(Steward)[0].Dir); err != nil {
+		t.Fatal(err)
+	}
+	n = open(t, n.Dir)
+	if got, want := n.GenesisFor(n.All(Steward)[2]), home.GenesisPath(n.All(Steward)[1].Dir); got != want {
+		t.Errorf("it is started with %s, and not with %s", got, want)
+	}
+}
+
+func TestASuccessorOfWhomNoFolderKnowsHasNotRetired(t *testing.T) {
+	founders := proof.Council{{Contact: proof.Contact{ID: proof.Key{1}}}, {Contact: proof.Contact{ID: proof.Key{2}}}}
+	n := &Network{Genesis: &proof.Genesis{Stewards: founders}}
+	for _, n.changes = range [][]proof.Succession{nil, {{Stewards: founders[:1]}}} {
+		if n.HasRetired(proof.Key{3}) || n.HasRetired(founders[1].ID) != (n.changes != nil) {
+			t.Errorf("with %d changes, the successor has retired (%v), and the founder (%v)", len(n.changes), n.HasRetired(proof.Key{3}), n.HasRetired(founders[1].ID))
+		}
+	}
+}
+
+func TestAStewardWhosePortIsTakenAfterAReplacementIsFoundOrMissed(t *testing.T) {
+	if knownbug.Open(t, "outside-1007", "the others would wait for it at") {
+		return
+	}
+	n, successor := replaceASteward(t, func(*Network) error { return nil })
+	n = open(t, n.Dir)
+	node, seat := n.All(Steward)[0], n.council()[n.council().Seat(successor)]
+	if node.Consensus != seat.Consensus && !n.isMissed(node) {
+		t.Errorf("it listens at %s, and the others would wait for it at %s", node.Consensus, seat.Consensus)
 	}
 }
