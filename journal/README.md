@@ -170,6 +170,7 @@ These were fixed after `df229703`:
 - [handover-387](bugs/handover-387.md): Short outages in turn ended in a false write-off
 - [handover-440](bugs/handover-440.md): A proposal that was carried over bare made a short outage last
 - [repair-388](bugs/repair-388.md): After orderly restarts, members reported as lost what former holders had
+- [repair-1090](bugs/repair-1090.md): A power cut could take a copy that a former member had just completed
 - [store-389](bugs/store-389.md): A record that was mended wrongly kept the store from opening, or was believed
 - [store-390](bugs/store-390.md): After an upgrade, certificates filled stores and stopped stamps
 - [store-391](bugs/store-391.md): Each restart let a full peer pass its limit by another 64 MiB

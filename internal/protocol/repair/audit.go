@@ -304,11 +304,7 @@ func (r *Repairer) accuse(link rpc.Link, s *suspect) error {
 
 // checkServed applies the one rule to what an audit brought, and so keeps anything new.
 func (r *Repairer) checkServed(c *wire.Copy) error {
-	added, err := r.accept(&c.Proof, c.Bytes, false)
-	if added.GainedBytes {
-		_ = r.cfg.Store.Sync() // our own disk is no fault of the member's
-	}
-	return err
+	return r.acceptDurably(&c.Proof, c.Bytes, false)
 }
 
 // suspect returns what is held against a seat, which may be nothing yet.

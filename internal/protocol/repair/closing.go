@@ -123,7 +123,7 @@ func (r *Repairer) borrowFrom(link rpc.Link, member proof.Contact, refs []proof.
 		if !slices.Contains(refs, ref) {
 			return errors.New("a proof that was not asked for")
 		}
-		if _, err := r.accept(p, nil, false); err != nil && !gone(err) {
+		if err := r.acceptDurably(p, nil, false); err != nil && !gone(err) {
 			r.Blame(member.ID, ref, err)
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // An anxiousLink looks at the disk whenever its job is about to wait.
@@ -83,4 +84,49 @@ func TestAFlippedBitInAProofDoesNotCostTheLastBytes(t *testing.T) {
 		t.Errorf("the revision is lost, though the holder has its proof again (%v), and its bytes are still whole on that disk (%v)",
 			err == nil, holder.disk.Snapshot().Corrupt(saved.bytes))
 	}
+}
+
+// A former member has the last bytes of two revisions, with its votes or set aside. It waits for one successor after another for their proofs.
+func TestAnAdoptedProofThatCompletesACopyIsSyncedAtOnce(t *testing.T) {
+	for name, keep := range map[string]func(*peer, revision){
+		"pending":   func(p *peer, r revision) { must(0, p.store.AddPending(&r.proof.Proposal, r.bytes)) },
+		"set aside": setVoteAside,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, old := newWorld(t)
+			holder, saved := old[0], []revision{w.commit("atlas", 1, 50_000), w.commit("folio", 1, 50_000)}
+			members := w.rotate()
+			for i, r := range saved {
+				keep(holder, r)
+				members[i].give(withoutBytes(r)...)
+			}
+			must(0, holder.store.Sync())
+			must(holder.Release(anxiousLink{holder.link(), saved}))
+			w.wantHeld(old[:1], saved...)
+			holder.wantDurable(saved...)
+		})
+	}
+}
+
+func TestAFetchedOrderThatCompletesACopyIsSyncedAtOnce(t *testing.T) {
+	w, peers := newWorld(t)
+	order := w.prune("atlas", 2, peers[1])
+	must(0, peers[0].fetchOrders(peers[0].link(), peers[1].contact(), []proof.BlockID{order.ref().Block}, nil))
+	w.wantHeld(peers[:1], order)
+	peers[0].wantDurable(order)
+}
+
+func TestACopyThatIsMendedFromItsTwinIsSyncedAtOnce(t *testing.T) {
+	w, peers := newWorld(t)
+	p, bytes := peers[0], []byte("the same edition")
+	lost, again := revision{proof: w.cohort.Commit("atlas", 1, bytes), bytes: bytes}, revision{proof: w.cohort.Commit("atlas", 2, bytes), bytes: bytes}
+	p.give(withoutBytes(lost)...)
+	p.step(fetchBytes)
+	p.give(again)
+	for i := 0; i < 10 && p.holds(lost) == 0; i++ {
+		w.now = w.now.Add(time.Minute)
+		p.step(fetchBytes)
+	}
+	w.wantHeld(peers[:1], lost)
+	p.wantDurable(lost)
 }

@@ -345,7 +345,7 @@ func (r *Repairer) fetchOrders(link rpc.Link, from proof.Contact, blocks []proof
 	orders, err := rpc.Call[*wire.Proofs](link, from, &wire.FetchOrders{Blocks: blocks}, callTimeout)
 	for i := 0; err == nil && i < len(orders.Proofs); i++ {
 		if p := &orders.Proofs[i]; slices.Contains(blocks, p.Proposal.Block()) {
-			if _, err = r.accept(p, nil, false); unstored != nil && isUnstored(err) {
+			if err = r.acceptDurably(p, nil, false); unstored != nil && isUnstored(err) {
 				unstored(&p.Proposal)
 				err = nil
 			}

@@ -90,7 +90,7 @@ func (h *handoff) adopt(from proof.Contact, refs []proof.Ref) {
 				return
 			}
 			// As in a handover, a full store takes the proof too, or it could never get rid of the bytes.
-			if _, err := h.r.accept(&m.Proofs[i], nil, true); isUnstored(err) {
+			if err := h.r.acceptDurably(&m.Proofs[i], nil, true); isUnstored(err) {
 				h.unstored = true
 				h.noteShown(&m.Proofs[i].Proposal)
 			} else if err != nil {

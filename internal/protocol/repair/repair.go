@@ -308,6 +308,15 @@ func (r *Repairer) accept(p *proof.Proof, bytes []byte, handover bool) (store.Ad
 	return added, nil
 }
 
+// acceptDurably is accept for a caller that has no sync of its own. Even a bare proof can complete a copy, whose bytes were here.
+func (r *Repairer) acceptDurably(p *proof.Proof, bytes []byte, handover bool) error {
+	added, err := r.accept(p, bytes, handover)
+	if added.GainedBytes {
+		_ = r.cfg.Store.Sync() // our own disk is no fault of the sender's
+	}
+	return err
+}
+
 // noteAdded makes the reports that a newly stored proof calls for.
 func (r *Repairer) noteAdded(v proof.Verified, added store.Added) {
 	if added.New {

@@ -17,6 +17,7 @@ func (r *Repairer) mendFromTwins(page []store.Entry) {
 		}
 		if bytes := r.bytesOfTwin(lost); bytes != nil {
 			if gained, _ := r.cfg.Store.AddBytes(lost.Ref, bytes); gained {
+				_ = r.cfg.Store.Sync() // it may be the only copy; if this fails, so does all else
 				r.noteRestored(lost.Ref)
 			}
 		}
