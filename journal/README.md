@@ -96,6 +96,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [transport-743](bugs/transport-743.md): Strangers who send or draw 30 to 64 Mbit/s can have slow writers and long reads evicted
 - [transport-744](bugs/transport-744.md): Members go on naming a cache that lies, and many such caches can have reads of a hot block refused
 - [reads-745](bugs/reads-745.md): A client that has read only small blocks can start so many large reads at once that some fail
+- [reads-1091](bugs/reads-1091.md): A read does not fall back to an older revision that only leavers have
 - [transport-131](bugs/transport-131.md): The first moment of a flood can evict an honest reader, and get it refused
 - [transport-171](bugs/transport-171.md): A reader that begins with a flood, or is very slow, can be refused for some seconds
 - [transport-181](bugs/transport-181.md): When every line is full, caches add to the load, and more large reads are refused

@@ -12,6 +12,6 @@ Status: open. The wait for the disk is built, but the store still takes a new id
 
 Keeping the id was built in `f2e97456`, and taken out before any release. It compared the segments' markers and lengths, but two stores that descend from one copy share their markers. In an independent test, seven peers kept their ids on longer forks, and `get --strict` returned superseded bytes. A fork can have the same id and even the same last record, so only a digest of the records would be certain, and a start does not read them all.
 
-**Cost.** A peer whose disk is unmounted for good needs another disk there, or the steps of [store-911](store-911.md). The wait at first left that bug and [store-912](store-912.md). A peer whose whole home is away can leave small files, such as its findings, in the mount point.
+**Cost.** A peer whose disk is unmounted for good needs another disk there, or the steps of [store-911](store-911.md). The wait at first left that bug and [store-912](store-912.md). A peer whose whole home is away can leave small files, such as its findings, in the mount point. The disk gets its findings and its directory again when each next changes. For the findings that is at once, but only because the new id is itself a finding, so a fix that keeps the id must save them too.
 
 **Test.** `TestAStoreKeepsItsIDWhenItsDiskIsMountedAgain` and `TestAStoreThatIsReplacedByAWholeCopyKeepsItsID` in `internal/storage/store` are marked. `TestAStoreWaitsForItsUnmountedDisk` and `TestAStoreFollowsItsLinkToAnotherDisk` show the wait, and `TestAStoreThatIsReplacedWhileOpenKeepsItsIDOnlyIfNothingIsMissing` has the fork.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/piece"
 	"lanternpost.org/lanternpost/internal/protocol/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -141,5 +142,52 @@ func TestAReadBearsWithLeaversThatAreBusy(t *testing.T) {
 		if honest := bytes.Equal(c.sends, data); honest && !bytes.Equal(reading.Bytes, data) || !honest && !errors.Is(err, quorum.ErrRefused) || link.Err() != nil {
 			t.Errorf("leavers that are %s: after %v the read gives %q, %v", c.name, link.Now().Sub(began), reading.Bytes, err)
 		}
+	}
+}
+
+// Nobody has the newest revision's bytes, and those of the one before have yet to move.
+func TestAReadFallsBackToARevisionThatOnlyLeaversHave(t *testing.T) {
+	if knownbug.Open(t, "reads-1091", "does not fall back to the leavers") {
+		return
+	}
+	net, data := prooftest.New(5, 7), []byte("first edition")
+	old, now := net.Seat(proof.Prefix{}), net.Seat(proof.Prefix{})
+	older, lost := old.Commit("atlas", 1, data), old.Commit("atlas", 2, []byte("second edition"))
+	read := func(moved bool, revision proof.Revision) (quorum.Reading, error) {
+		link := rpctest.NewLink(net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			left := old.Charter.Seat(to.ID) >= 0
+			standing, holds := wire.Standing{Term: now.Charter.Term, Open: !left}, left || moved
+			switch r := request.(type) {
+			case *wire.Locate:
+				return &wire.Located{Route: routeTo(now)}, hop
+			case *wire.Query:
+				p := lost
+				if r.Revision == older.Proposal.Revision {
+					p = older
+				}
+				return &wire.Head{Standing: standing, Revision: p.Proposal.Revision, Hash: p.Proposal.Hash(), Size: p.Proposal.Size, Held: holds && p == older, Copy: &wire.Copy{Proof: *p}}, hop
+			case *wire.Log:
+				return &wire.Proofs{Standing: standing, Proofs: []proof.Proof{*lost, *older}}, hop
+			case *wire.AskSample:
+				return &wire.Sample{Fetching: true, Former: routeTo(old).Contacts()}, hop
+			case *wire.Fetch:
+				if holds && r.Ref == older.Proposal.Ref() {
+					return &wire.Copy{Proof: *older, Bytes: data}, hop
+				}
+			}
+			return wire.Fail(wire.ErrMissing), hop
+		})
+		reader := quorum.NewClient(net.Verifier(), 8, nil)
+		_, _ = reader.Learn(routeTo(now))
+		return reader.Read(link, quorum.Read{Block: older.Proposal.Block(), Revision: revision})
+	}
+	if reading, err := read(true, proof.Revision{}); err != nil || !bytes.Equal(reading.Bytes, data) || reading.Fresh {
+		t.Fatalf("once the bytes have moved, the read gives %q, fresh %v: %v", reading.Bytes, reading.Fresh, err)
+	}
+	if reading, err := read(false, older.Proposal.Revision); err != nil || !bytes.Equal(reading.Bytes, data) {
+		t.Fatalf("a read by number gives %q: %v", reading.Bytes, err)
+	}
+	if reading, err := read(false, proof.Revision{}); err != nil || !bytes.Equal(reading.Bytes, data) || reading.Fresh {
+		t.Errorf("the read does not fall back to the leavers: %q, fresh %v: %v", reading.Bytes, reading.Fresh, err)
 	}
 }
