@@ -53,6 +53,7 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [store-477](bugs/store-477.md): A store whose index was lost before its first upgrade can report a pruned revision as lost
 - [protocol-479](bugs/protocol-479.md): An exported proof becomes unanchored once its stewards have been replaced
 - [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
+- [verdict-1100](bugs/verdict-1100.md): A cohort of newcomers that fill their seats slowly is called `damaged`
 - [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count
 - [stewards-701](bugs/stewards-701.md): Whoever keeps getting new identities captures a chosen cohort in the end
 - [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back

@@ -7,6 +7,8 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/findings"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // The two honest members of the new cohort are away until the five have dropped their copies.
@@ -51,5 +53,33 @@ func TestThreeLiarsCannotHideALossFromFullMembers(t *testing.T) {
 	}
 	if !slices.ContainsFunc(full, func(p *peer) bool { return reportsLoss(p, lost) }) {
 		t.Error("after two days, no full member reports the loss")
+	}
+}
+
+// A whole cohort has left on slow lines. Each newcomer gets a block every 7 s, and the leavers serve everything.
+func TestNewcomersThatWaitForSlowLeaversDoNotDiscreditTheirCohort(t *testing.T) {
+	if knownbug.Open(t, "verdict-1100", "which makes the verdict damaged") {
+		return
+	}
+	w, leavers := newWorld(t)
+	saved := w.fill("large", 60, proof.MaxBlockBytes, leavers...)
+	newcomers := w.rotate()
+	for _, p := range newcomers {
+		p.give(withoutBytes(saved...)...)
+	}
+	for round := range 20 {
+		for i, p := range newcomers {
+			p.give(saved[(8*i+round)%len(saved)])
+		}
+		w.run(7*time.Second, audit)
+		accusers, discredited := map[proof.Key]int{}, 0
+		for _, f := range found(findings.Omission, newcomers...) {
+			if accusers[f.Peer]++; accusers[f.Peer] == w.Genesis.Faults()+1 {
+				discredited++
+			}
+		}
+		if discredited >= w.Genesis.Threshold {
+			t.Fatalf("after %d s, %d honest members are each accused by more than f, which makes the verdict damaged", 7*(round+1), discredited)
+		}
 	}
 }
