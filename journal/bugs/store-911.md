@@ -10,8 +10,8 @@ Status: fixed.
 
 **Fix.** A store that has a disk to itself notes its mount points beside its folder, in `store.disks`. It does not open while its folder has no log and one of those points has no disk. The operator gives the disk up by mounting another, or by deleting that file or the folder. A store that shares its home's disk has no note, since without that disk there is no key.
 
-If the home has another path by then, a mount point that was the store's folder is looked for there. The mark alone cannot decide, since a store that was emptied in place must start (P51).
+If the home has another path by then, the store must have a mount point of the same name, with a disk. Two earlier rules tried to work out where the point had gone, and independent tests had each begin a store in a bare one. This rule refuses when in doubt. The mark alone cannot decide, since a store that was emptied in place must start (P51).
 
 **Cost.** A restart no longer gives a disk up. The note is first made when this release opens the store, and not if the home takes no writes. An old store that lies in the bare mount point is taken for a restored backup, and gets a new id.
 
-**Test.** `TestAStoreThatIsOpenedWithoutItsDiskBeginsNoOther`, `TestAStoreWhoseHomeHasMovedGoesByTheDiskAtItsNewPlace`, `TestAStoreWaitsForItsDiskUnderAnyNameOfItsHome` and `TestAStoreThatIsRefusedForItsDiskHasEachWayBack` in `internal/storage/store`.
+**Test.** `TestAStoreThatIsOpenedWithoutItsDiskBeginsNoOther`, `TestAStoreWhoseHomeHasMovedGoesByTheDiskAtItsNewPlace`, `TestAStoreWaitsForItsDiskUnderAnyNameOfItsHome`, `TestAStoreWaitsForADiskInsideItsHomeThoughThatHasMoved` and `TestAStoreThatIsRefusedForItsDiskHasEachWayBack` in `internal/storage/store`.

@@ -42,15 +42,15 @@ func (points Points) Note(dir string) error {
 	return durable.WriteFile(path, note, 0o600)
 }
 
-// movedTo returns a folder's own point, as it is once the folder has another path. One that a link leads to stays where it was.
-func (p point) movedTo(dir string) point {
+// isAway is isBare for a folder's own point. If the folder has another path by now, some point of the same name must have a disk.
+func (p point) isAway(dir string) bool {
 	if dir, _ = filepath.Abs(dir); dir == p.step {
-		return p
-	} else if _, err := os.Readlink(dir); err != nil {
-		p.dir, _ = filepath.EvalSymlinks(dir)
+		return p.isBare()
 	}
-	p.step = dir
-	return p
+	return !slices.ContainsFunc(Of(dir).own(dir), func(now point) bool {
+		now.beneath = p.beneath
+		return filepath.Base(now.dir) == filepath.Base(p.dir) && now.hasDisk()
+	})
 }
 
 // CheckNoted is [Points.Check] for those that were last noted for a folder. A note that cannot be read fails it too.
@@ -64,7 +64,7 @@ func CheckNoted(dir string) error {
 	for line := range bytes.Lines(note) {
 		var p point
 		_, err := fmt.Sscanf(string(line), noteLine, &p.dir, &p.step, &p.beneath)
-		away = away || err != nil || p.movedTo(dir).isBare()
+		away = away || err != nil || p.isAway(dir)
 	}
 	if away {
 		return fmt.Errorf("%w; mount it again, or delete the file %s beside the folder to go on without it", ErrUnmounted, filepath.Base(path))

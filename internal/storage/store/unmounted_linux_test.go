@@ -258,6 +258,23 @@ func TestAStoreWaitsForItsDiskUnderAnyNameOfItsHome(t *testing.T) {
 	})
 }
 
+func TestAStoreWaitsForADiskInsideItsHomeThoughThatHasMoved(t *testing.T) {
+	onTmpfs(t, 64<<20, func(dir string) {
+		r := &rig{t: t, dir: dir + "/old/store"}
+		check(errors.Join(os.MkdirAll(dir+"/old/disk", 0o700), os.Symlink("disk", r.dir)))
+		mountNewDisk(dir + "/old/disk")
+		r.open()
+		check(errors.Join(r.Close(), syscall.Unmount(dir+"/old/disk", syscall.MNT_DETACH), os.Rename(dir+"/old", dir+"/moved")))
+		r.dir = dir + "/moved/store"
+		if _, err := store.Open(r.dir, store.Options{}); !errors.Is(err, mounts.ErrUnmounted) {
+			t.Fatalf("without its disk: %v", err)
+		}
+		mountNewDisk(dir + "/moved/disk")
+		r.open()
+		check(r.Close())
+	})
+}
+
 func TestAStoreGoesOnWithADiskThatWasMountedOverItself(t *testing.T) {
 	onTmpfs(t, 64<<20, func(dir string) {
 		r := &rig{t: t, dir: must(os.MkdirTemp(dir, ""))}
