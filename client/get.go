@@ -43,6 +43,11 @@ type Tombstone struct{ Revision proof.Revision }
 func (t Tombstone) Error() string { return fmt.Sprintf("%v at revision %v", ErrDeleted, t.Revision) }
 func (t Tombstone) Unwrap() error { return ErrDeleted }
 
+// An unkept wraps a Tombstone that is not [Block.Kept].
+type unkept struct{ error }
+
+func (u unkept) Unwrap() error { return u.error }
+
 // Get returns the newest revision of a block that any member can prove, having
 // raised the floor to it. If the error is a [Caveat], the block is returned too.
 func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, err error) {
@@ -104,7 +109,11 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	}
 	switch {
 	case block.Deleted && (reading.Settled || !o.Revision.IsZero()):
-		return nil, reading.Qualify(fmt.Errorf("%w: %w", ErrAbsent, Tombstone{block.Revision}))
+		var deleted error = Tombstone{block.Revision}
+		if !block.Kept {
+			deleted = unkept{deleted}
+		}
+		return nil, reading.Qualify(fmt.Errorf("%w: %w", ErrAbsent, deleted))
 	case block.Deleted:
 		return nil, reading.Qualify(fmt.Errorf("%w: %w, but that is not confirmed", ErrRefused, Tombstone{block.Revision}))
 	}

@@ -274,6 +274,7 @@ func (m *move) resume(ctx context.Context) (done bool, err error) {
 	defer cancel()
 	newest, err := m.to.Get(ctx, m.name, GetOptions{NoBytes: true, Strict: fresh})
 	if errors.Is(err, ErrAbsent) { // a tombstone, which the cohort has confirmed
+		_, m.buried = errors.AsType[unkept](err)
 		return false, nil
 	}
 	m.buried = err == nil && !newest.Kept

@@ -884,6 +884,24 @@ func TestAMoveDoesNotCountACopyWhoseBytesTheNewNetworkHasLost(t *testing.T) {
 	}
 }
 
+func TestAMoveWritesADeletionAgainOnlyIfNoMemberVouchesForIt(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("draft", tombstone)
+	for range 2 {
+		_, err := r.move(mishap{})
+		r.require(err == nil, "move: %v", err)
+	}
+	log, texts := r.log(r.atNext)
+	r.require(len(log) == 2, "two moves have left %q", texts)
+	to, err := client.Dial(client.Config{Genesis: r.next.Genesis, WrapCaller: func(real rpc.Caller) rpc.Caller { return rot{real, log[1].Revision, true, new(sync.Map)} }})
+	r.next.Must(err)
+	defer to.Close()
+	_, err = to.Client(r.next.Owner, nil).Move(t.Context(), r.from, r.history())
+	log, texts = r.log(r.atNext)
+	r.require(err == nil && len(log) == 3 && log[2].Deleted, "the move gives %v, and leaves %q", err, texts)
+}
+
 func TestAMoveDoesNotTakeSilenceForALostCopy(t *testing.T) {
 	slow.Test(t)
 	r := startTwoNetworks(t).newRemoval(t)

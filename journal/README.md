@@ -369,6 +369,7 @@ These were fixed after `df229703`:
 - [archive-1004](bugs/archive-1004.md): `Archive.Open` with `NoBytes` called a sound folder no folder
 - [archive-1005](bugs/archive-1005.md): `Folder.Read` panicked on a reversed range with extreme offsets
 - [client-1006](bugs/client-1006.md): `Dial` panicked without a genesis
+- [archive-1008](bugs/archive-1008.md): A repeated `move` counted a deletion that awaited its sync
 - [archive-767](bugs/archive-767.md): `add` saved a disk that was unmounted during the upload as a deletion
 - [archive-768](bugs/archive-768.md): An `add` under a free name overlooked two kinds of rival
 - [archive-769](bugs/archive-769.md): After a write-off, `If-Match: *` and lists of tags still got 503

@@ -21,3 +21,5 @@ Busy former holders are now asked what they hold, and more than f of them vouch 
 **What is left.** If at most f leavers have the bytes, and are too busy to send them for four waits, the loss is still reported until the bytes come. They cannot be told from liars. The verdict in the first case can also be `damaged` with no loss open, before the fix as well as after it. That is [verdict-1100](verdict-1100.md).
 
 **Test.** `TestANewcomerAsksALeaverThatItsHandoverDidNotMeet`, `TestALeaverThatIsFoundLateIsTriedBeforeALossIsReported`, `TestBusyLeaversPutOffAReportForLongOnlyIfMoreThanFVouch` and `TestAnUnmetLeaverThatIsDeadOrLiesDoesNotHideALoss` in `internal/protocol/repair`.
+
+**Seen since.** In one independent run the leavers were paused for 90 s. About 54 s after they had resumed, a third newcomer reported 11 losses, which reached the ledger while all 14 peers ran. That was not traced.
