@@ -52,7 +52,7 @@ Our wrong guess was that cores of its own were enough for a job. It needs spare 
 The same hunt found [repair-541](bugs/repair-541.md), once in about 140 runs.
 
 `6ac3b040` then passed in 31 minutes. Of the jobs that start networks, only the storms had their cores full for over 20 s.
-On that commit, each with the cores that CI gives it and about three others beside it, the crowd passed 20 runs of 20. The tests of reads at home, repair on a household's line, `where` on slow lines, orderly restarts and dropped UDP each passed 10 of 10. The four scenarios on real packets have not been repeated.
+On that commit, each with the cores that CI gives it and about three others beside it, the crowd passed 20 runs of 20. The tests of reads at home, repair on a household's line, `where` on slow lines, orderly restarts and dropped UDP each passed 10 of 10. On `844af5c7`, `town` and `cold` each passed 10 of 10, with as many cores as CI gives them, on a busy machine. `home` and `world` have not been repeated.
 
 ## What is left
 

@@ -247,3 +247,27 @@ The host kept the cores waiting for 1,451, 181 and 2 s in the runs of `df229703`
 | put 512 KB, CPU-ms a call | 56, 82, 53 | 56, 55, 52 |
 
 Calls show no cost. **Repair may be slower:** two runs took longer than either of `df229703`, with more copies to repair. A run of 109 s was seen before these fixes too, and none of the three was traced.
+
+### At the end of the fixes
+
+`df229703` and `8b4ebbac` were measured in the same way, with seeds 91501 to 91503. The host kept the cores waiting for 3 to 33 s in a run. No read missed, and no run had a violation. Later commits add syncs to repair ([repair-1090](bugs/repair-1090.md)), which were not measured.
+
+| ms, unless it says otherwise | `df229703` | `8b4ebbac` |
+|---|---|---|
+| read p99, up to 64 KB | 227, 248, 221 | **332**, 256, 254 |
+| read p99, larger | 680, 647, 1,950 | 934, 664, 631 |
+| read p99, damaged blocks | 672, 713, 2,064 | 942, 672, 397 |
+| median write | 696, 688, 737 | 721, 688, 688 |
+| writes missed | 0, 0, 40 | 6, 2, 0 |
+| repair ended after, s | 67, 105, 71 | **131**, 65, 77 |
+| copies to repair | 342, 284, 312 | 321, 299, 233 |
+| get 4 KB, thousand calls a second | 25.8, 28.3, 27.6 | 26.1, 26.8, 26.0 |
+| get 512 KB, calls a second | 4,991, 5,306, 5,262 | 4,836, 5,063, 4,843 |
+| put 4 KB, calls a second | 2,763, 2,887, 2,959 | 2,834, 2,798, 2,713 |
+| put 512 KB, calls a second | 319, 362, 375 | 432, 349, 301 |
+| get 4 KB, CPU-ms a call | 0.77, 0.71, 0.72 | 0.77, 0.76, 0.75 |
+| get 512 KB, CPU-ms a call | 3.69, 3.47, 3.50 | 3.83, 3.60, 3.76 |
+| put 4 KB, CPU-ms a call | 8.8, 8.7, 8.5 | 8.9, 8.9, 9.1 |
+| put 512 KB, CPU-ms a call | 55, 51, 51 | 52, 53, 55 |
+
+By the medians, calls take 2 to 7% more processor time, and 3 to 8% fewer are made in a second. **The p99 of small reads was worse in all three pairs,** by 3 to 46%. The medians of repair are alike, and its worst run took 131 s. None of this was traced.

@@ -15,7 +15,7 @@ Independent tests and readings of the code had left suspicions that nobody had f
 | Two overlapping replacements once left a steward saying that it was not in the council. | Not repeated in ten pairs of replacements, on two networks. The second was voted in 5 to 9 s after the first, with newcomers that waited, restarted, or were off or paused, and once with a rival motion. The whole new council had caught up within 20 s each time. |
 | The lab's scripted liars never falsify `Sample`, `Acks`, `Salvaged`, `Missing` or `Status`. | Still so, and not tried on real processes. The simulator's liars do falsify `Acks`. Tests of single lies have shown [repair-474](bugs/repair-474.md) and [verdict-478](bugs/verdict-478.md). |
 | Liars that stall had no `omission` finding after 150 s, twice. | Not repeated with the local timers. In two runs of nine peers, peers logged an `omission` for both liars within 75 s. With the public timers 150 s is too soon, since silence is [excused for 20 minutes](audits.md). One run with those timers had none after 21.5 minutes, which leaves little time for the three failed audits that must follow. A longer run was not tried. |
-| Four racing writes ended with 504 in rolling upgrades. | Not tried. Racing writes also ended with an unknown outcome in the handover below, with no upgrade. |
+| Four racing writes ended with 504 in rolling upgrades. | In two rolling upgrades from `df229703` with 16 racing writers, none of 7,247 acknowledged increments was lost or doubled. About 8% of the writes ended with an unknown outcome, some of them cancelled on purpose. Racing writes also ended with an unknown outcome in the handover below, with no upgrade. |
 | Forks, write-offs, losses and stores of over 128 segments had not been taken across an upgrade. | Each has now been, once, with no loss or wrong answer. See [below](#upgrades). |
 | Damaged stamps and certificates are never reported. | Fixed as [store-383](bugs/store-383.md). |
 | Full peers retry certificates without end. | Read, and not run. [store-390](bugs/store-390.md) ended that for revisions from before certificates. Others are still retried, with a pause that doubles up to the period of reconciling. |
@@ -25,7 +25,7 @@ Independent tests and readings of the code had left suspicions that nobody had f
 | 1,000 stalled downloads take more memory than P85 allows. | Repeats with the largest chunks: [archive-852](bugs/archive-852.md), open. |
 | P46a has never met a real forger that kept its voting keys. A steward's key has not been run twice on its own, nor a peer under a hard limit on memory. | A steward's key was run twice, once in each of three ways, beside writes and restarts of two stewards. In the same home the second process refused to start. With a copy of the home, the copy took the first one's place after a restart, and `status` said `degraded`. With the key alone it never caught up. All 65 writes were read back, and there was no finding. The two processes never had different colleagues across a partition. The forger and the limit on memory were not tried. |
 | `lanternlab run storm --seed 1799482561` missed 25% of its reads on 32 idle cores, and exited with 0. `7df0df12` missed two fifths as many calls. | Not tried. The exit code is as documented, since `storm` sets no `reads_served`. The misses are unexplained. |
-| An independent record of calls left 63 promises unchecked. | Not tried. |
+| An independent record of calls left 63 promises unchecked. | A later one, of 235,633 calls and 428 faults on `16b57e0d`, had liars, floods, upgrades and `move`. It left 30 unchecked, and many of the 131 that held were checked only in part. It found [reads-1030](bugs/reads-1030.md) and [repair-1031](bugs/repair-1031.md). |
 
 ## From earlier entries
 
