@@ -12,6 +12,6 @@ Status: fixed.
 
 If the home has another path by then, the store must have a mount point of the same name, with a disk. Two earlier rules tried to work out where the point had gone, and independent tests had each begin a store in a bare one. This rule refuses when in doubt. The mark alone cannot decide, since a store that was emptied in place must start (P51).
 
-**Cost.** A restart no longer gives a disk up. The note is first made when this release opens the store, and not if the home takes no writes. An old store that lies in the bare mount point is taken for a restored backup, and gets a new id.
+**Cost.** A restart no longer gives a disk up. An empty disk under another name is refused in a home that has moved, until the note is deleted. The note is first made when this release opens the store, and not if the home takes no writes. An old store that lies in the bare mount point is taken for a restored backup, and gets a new id.
 
 **Test.** `TestAStoreThatIsOpenedWithoutItsDiskBeginsNoOther`, `TestAStoreWhoseHomeHasMovedGoesByTheDiskAtItsNewPlace`, `TestAStoreWaitsForItsDiskUnderAnyNameOfItsHome`, `TestAStoreWaitsForADiskInsideItsHomeThoughThatHasMoved` and `TestAStoreThatIsRefusedForItsDiskHasEachWayBack` in `internal/storage/store`.
