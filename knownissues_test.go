@@ -11,7 +11,9 @@ import (
 )
 
 var (
-	mark       = regexp.MustCompile(`knownbug\.Open(?:Timed)?\(t, "([^"]*)"`)
+	bugMark    = regexp.MustCompile(`knownbug\.Open(?:Timed)?\(t, "([^"]*)"`)
+	limitMark  = regexp.MustCompile(`knownbug\.Limit(?:Timed)?\(t, "([^"]*)"`)
+	bugLink    = regexp.MustCompile(`journal/bugs/([a-z]+-\d+)\.md`)
 	knownIssue = regexp.MustCompile(`(?m)^- \[?([a-z]+-\d+)\]?`)
 	testFunc   = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 )
@@ -30,8 +32,8 @@ func eachTestFile(t *testing.T, visit func(name, source string)) {
 	}
 }
 
-// markedBugs returns the bugs whose tests are expected to fail, each with the file of one such test.
-func markedBugs(t *testing.T) map[string]string {
+// markedWith returns what the marks of one kind name, each with the file of one such test.
+func markedWith(t *testing.T, mark *regexp.Regexp) map[string]string {
 	bugs := map[string]string{}
 	eachTestFile(t, func(name, source string) {
 		for _, m := range mark.FindAllStringSubmatch(source, -1) {
@@ -41,15 +43,20 @@ func markedBugs(t *testing.T) map[string]string {
 	return bugs
 }
 
-func TestTheKnownIssuesAndTheMarksNameTheSameBugs(t *testing.T) {
-	_, section, found := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
+// section returns the text under one of a document's main headings.
+func section(t *testing.T, name, title string) string {
+	_, text, found := strings.Cut(prose(t, name), "\n## "+title+"\n")
 	if !found {
-		t.Fatal("the README has no known issues")
+		t.Fatalf("%s has no section %q", name, title)
 	}
-	section, _, _ = strings.Cut(section, "\n## ")
+	text, _, _ = strings.Cut(text, "\n## ")
+	return text
+}
 
-	marked, listed := markedBugs(t), map[string]bool{}
-	for _, issue := range knownIssue.FindAllStringSubmatch(section, -1) {
+func TestTheKnownIssuesAndTheMarksNameTheSameBugs(t *testing.T) {
+	const page = "docs/known-issues.md"
+	marked, listed := markedWith(t, bugMark), map[string]bool{}
+	for _, issue := range knownIssue.FindAllStringSubmatch(section(t, page, "Open bugs"), -1) {
 		listed[issue[1]] = true
 		if marked[issue[1]] == "" {
 			t.Errorf("%s is a known issue, but no test is marked with it", issue[1])
@@ -57,7 +64,36 @@ func TestTheKnownIssuesAndTheMarksNameTheSameBugs(t *testing.T) {
 	}
 	for bug, file := range marked {
 		if !listed[bug] {
-			t.Errorf("%s marks a test with %s, which is not among the README's known issues", file, bug)
+			t.Errorf("%s marks a test with %s, which %s does not list", file, bug, page)
+		}
+	}
+
+	summary := section(t, "README.md", "Known issues")
+	if !strings.Contains(summary, "]("+page+")") {
+		t.Errorf("the README's known issues do not link to %s", page)
+	}
+	for _, issue := range knownIssue.FindAllStringSubmatch(summary, -1) {
+		if !listed[issue[1]] {
+			t.Errorf("the README names %s, which %s does not list", issue[1], page)
+		}
+	}
+}
+
+func TestTheThreatModelAndTheMarksNameTheSameLimits(t *testing.T) {
+	marked, stated := markedWith(t, limitMark), map[string]bool{}
+	for _, link := range bugLink.FindAllStringSubmatch(section(t, "docs/design.md", "Threat model"), -1) {
+		stated[link[1]] = true
+		if marked[link[1]] == "" {
+			t.Errorf("the threat model names %s, but no test is marked with it as a limit", link[1])
+		}
+	}
+	bugs := markedWith(t, bugMark)
+	for limit, file := range marked {
+		if !stated[limit] {
+			t.Errorf("%s marks a test with the limit %s, which the threat model does not name", file, limit)
+		}
+		if bugs[limit] != "" {
+			t.Errorf("%s is a limit in %s, and a bug in %s", limit, file, bugs[limit])
 		}
 	}
 }
@@ -69,8 +105,8 @@ func TestEveryPromiseIsListedWithTestsThatExist(t *testing.T) {
 			declared[m[1]] = true
 		}
 	})
-	checkPromises(t, "P", 95, declared)
-	checkPromises(t, "N", 69, declared)
+	checkPromises(t, "P", 108, declared)
+	checkPromises(t, "N", 70, declared)
 }
 
 // checkPromises checks the rows whose numbers follow one letter.

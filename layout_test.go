@@ -18,11 +18,13 @@ const module = "lanternpost.org/lanternpost/"
 
 // layers is the table at the end of docs/design.md, from the top down.
 var layers = [][]string{
-	{"e2e"},
+	{"e2e", "packaging"},
 	{"cmd/lanternlab", "internal/lab"},
-	{"cmd/lanternpost", "internal/app"},
+	{"cmd/lanternpost", "cmd/lanternpost-s3", "internal/app"},
 	{"archive", "client"},
 	{"internal/peer", "internal/steward"},
+	{"internal/protocol/peer", "internal/protocol/steward"},
+	{"internal/protocol/client"},
 	{"internal/protocol"},
 	{"internal/transport"},
 	{"internal/flow"},

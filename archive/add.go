@@ -23,9 +23,13 @@ type AddOptions struct {
 	Note  string // on this version
 	// Exclude leaves out whatever matches one of these patterns, and all below it. They are those of git and rsync, with braces,
 	// or paths that lead into the tree; docs/folders.md has the rules. One that has two meanings in this tree is [client.ErrBadInput].
-	// It keeps out what must not be published, which cannot be taken back. The gain was not measured. It is empty by default, so
-	// that nothing is left out unasked. Set it when the tree has such files. See journal/exclude.md.
+	// So is one that matches nothing, or has an alternative in its braces that does not. It keeps out what must not be published,
+	// which cannot be taken back. It is empty by default, so that nothing is left out unasked. See journal/exclude.md.
 	Exclude []string
+	// Ignore is Exclude for patterns that may match nothing, such as "*.tmp".
+	Ignore []string
+	// Remove has the folders, by their paths from the top, whose files are gone on purpose. See [EmptiedError].
+	Remove []string
 	// DryRun writes nothing. The Progress says what would be uploaded, and the Folder has no Block.
 	// Its gain was not measured. It is off because nothing is then stored. Set it to see first what an add would publish and
 	// upload. No journal entry covers the choice.
@@ -36,18 +40,25 @@ type AddOptions struct {
 	// 0.8 MiB after one small change. Set it when files cannot be restored after an ordinary add. See journal/archive.md for those
 	// figures; no entry covers the choice.
 	Resend bool
-	// Replace lets the tree take the place of a block, and lets an empty or partly unmounted tree or a lone file take that of a folder with files. It gains
-	// no speed. It is off because those are what a mistyped name and a disk that is not mounted look like. Set it when you mean one of
-	// them. See journal/replacing.md.
+	// Replace lets the tree take the place of a block, and lets an empty or partly emptied tree or a lone file take that of a folder with files, and
+	// a changed tree that of one whose index or manifest cannot be read. It gains no speed. It is off because those are what a mistyped name and a disk
+	// that is not mounted look like. Set it when you mean one of them. See journal/replacing.md.
 	Replace bool
+	// Stamps is a file, one for each name, in which Add notes what it has read. It then reads only the files that have changed since,
+	// where the system is sure to show that. It is empty by default because it needs a place outside the tree. See journal/stamps.md.
+	// Add also notes beside it where the tree was. Without that note, another tree in the place of the top's files takes Remove.
+	// And it keeps the manifest there, with which to compare the tree if the network cannot serve that.
+	Stamps string
 
 	Progress *Progress
 	// Added is told of each entry, once it has been read.
 	Added func(Entry)
 	// Skipped is told of each socket, pipe or device, none of which can be stored.
 	Skipped func(path string)
-	// Unmatched is told, before anything is uploaded, of each pattern that leaves nothing out.
-	Unmatched func(pattern string)
+	// Unfinished is told of each part of a file that a restore has left in the tree. None is stored.
+	Unfinished func(path string)
+
+	withDrafts bool // tests set it to make the folders of earlier releases
 }
 
 // Add stores the tree at path as the newest version of name. A lone file is
@@ -59,12 +70,17 @@ type AddOptions struct {
 // If the tree would not fit in the quota, the error is a [QuotaError], and nothing is uploaded.
 // If another writer has changed the name since Add began, the error is [client.ErrConflict].
 // A tree that has any home's secret key or token in it is [client.ErrBadInput].
+// If the error is a [client.Caveat], the folder is saved and returned too, but is undated or unlisted, and is best added again.
 func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Folder, error) {
 	if err := errors.Join(checkName(name), checkText("title", o.Title, maxTitleBytes), checkText("note", o.Note, maxNoteBytes)); err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrBadInput, err)
 	}
 	o.Progress = cmp.Or(o.Progress, new(Progress))
-	tree, err := openTree(path, o.Exclude)
+	remove, err := removals(o.Remove)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := openTreeWithout(path, o.Exclude, o.Ignore)
 	if err != nil {
 		return nil, err
 	}
@@ -73,27 +89,39 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	defer cancel()
 	asked := make(chan room, 1)
 	go func() { asked <- a.askRoom(ctx) }()
+	allowed := make(chan error, 1)
+	go func() { allowed <- a.mayWrite(ctx, name) }()
 	last, err := a.readBase(ctx, name) // first, so that whatever is saved while the tree is read counts as a rival
 	if err != nil {
 		return nil, err
 	}
-	total, err := tree.measure(ctx)
-	if err != nil {
+	stamps := o.Stamps
+	last.recall(stamps)
+	if o.Resend {
+		o.Stamps = ""
+	}
+	known := openStamps(o.Stamps, last.space, false)
+	tree.metDraft, tree.skipsDrafts = o.Unfinished, !o.withDrafts
+	total, err := tree.measure(ctx, known)
+	tree.metDraft = nil
+	if known.close(false); err != nil {
 		return nil, err
 	}
-	unmatched, err := tree.exclude.unmatched()
-	if err != nil {
+	if err := tree.exclude.checkMatched(); err != nil {
 		return nil, err
-	}
-	for i := 0; i < len(unmatched) && o.Unmatched != nil; i++ {
-		o.Unmatched(unmatched[i])
 	}
 	if !o.Replace {
 		if err := a.checkReplacement(ctx, name, last, total, tree.lone != ""); err != nil {
 			return nil, err
-		} else if err := a.checkMounted(ctx, name, last, tree); err != nil {
+		} else if err := a.checkEmptied(ctx, name, last, tree, lastSource(stamps), remove); err != nil {
 			return nil, err
 		}
+	}
+	if err := tree.checkRemoved(remove); err != nil {
+		return nil, err
+	}
+	if err := <-allowed; err != nil && !o.DryRun {
+		return nil, err
 	}
 	o.Progress.Total.Store(total.Bytes)
 	var titleUnsure bool
@@ -101,21 +129,33 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		last.Title, titleUnsure = a.titleAmong(ctx, name, last.unread)
 	}
 
-	m := Manifest{Date: last.Date, Title: cmp.Or(o.Title, last.Title), Note: cmp.Or(o.Note, last.Note), space: last.space}
+	m := Manifest{Date: last.Date, Title: cmp.Or(o.Title, last.Title), Note: cmp.Or(o.Note, last.Note), space: last.space, own: tree.own}
+	if !o.Replace && last.holds.Unknown != nil {
+		if err := tree.checkMakes(ctx, name, last, Manifest{Title: m.Title, Note: o.Note, space: m.space, own: m.own}); err != nil {
+			return nil, err
+		}
+	}
 	room := <-asked
 	spare, err := a.checkRoom(ctx, room, total, func() (int64, error) {
 		trial := m
-		return a.upload(ctx, tree, &trial, &slack{tight: true}, AddOptions{DryRun: true, Resend: o.Resend, Progress: new(Progress)})
+		return a.upload(ctx, tree, &trial, &slack{tight: true}, AddOptions{DryRun: true, Resend: o.Resend, Stamps: o.Stamps, Progress: new(Progress)})
 	})
 	if err != nil {
 		return nil, err
 	}
 	f := &Folder{Name: name, TitleUnsure: titleUnsure, Unkept: tree.unkept.Unkept, QuotaUnchecked: room.unknown, archive: a, pinned: o.DryRun}
 
-	// A name that has no folder is passed over in the list, so it can be entered while the chunks are uploaded.
-	listed := make(chan enlisting, 1)
+	// A name that has no folder is passed over in the list, so it can get its label while the chunks are uploaded.
+	listed := make(chan error, 1)
 	if !o.DryRun {
-		go func() { listed <- a.enlist(ctx, name) }()
+		go func() { listed <- a.label(ctx, name) }()
+	}
+	if !o.DryRun && last.parent.IsZero() { // only the label would lead a sweep to the chunks, so it goes first unless it is late
+		select {
+		case err := <-listed:
+			listed <- err
+		case <-time.After(leastPatience):
+		}
 	}
 
 	if _, err := a.upload(ctx, tree, &m, spare, o); err != nil {
@@ -128,22 +168,11 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 			return nil, err
 		}
 	}
-	if len(tree.mounts) > 0 {
-		f.MountsUnrecorded = a.recordMounts(ctx, tree, &m)
-	} else if o.Replace && last.holds.IsFolder {
-		f.MountsUnrecorded = a.clearMounts(ctx, &m)
-	}
-	if f.MountsUnrecorded != nil && ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
 
 	// The name is listed first, so that no interruption leaves a saved folder out.
-	list := <-listed
-	if list.err != nil && o.Progress.Moved.Load() > 0 {
-		list = a.enlist(ctx, name) // it may have been crowded out by our own uploads
-	}
-	if list.err != nil {
-		list.err = a.enlistElsewhere(ctx, name)
+	unlisted := <-listed
+	if unlisted != nil && o.Progress.Moved.Load() > 0 {
+		unlisted = a.label(ctx, name) // it may have been crowded out by our own uploads
 	}
 
 	block := a.kept(ctx, a.blocks, name)
@@ -152,39 +181,52 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 		block = a.confirm(ctx, name, block, client.GetOptions{NoBytes: true})
 	}
 	if !unchanged() || !block.Fresh || !block.Kept || blemished(block) {
-		if len(tree.mounts) > 0 && f.MountsUnrecorded != nil { // no revision is saved without its record
-			return nil, f.MountsUnrecorded
-		}
 		m.Date, m.Note = proof.At(time.Now()), o.Note
-		if block, err = a.commit(ctx, name, &m, last); err != nil {
+		again := func() error {
+			_, err := a.upload(ctx, tree, &m, spare, AddOptions{Progress: new(Progress)})
+			return err
+		}
+		if block, err = a.commit(ctx, name, &m, last, again); err != nil {
 			return nil, err
 		}
 		f.Replaced = last.holds
+		if a.caller != nil && last.holds.Revision.IsZero() && !last.parent.IsZero() { // a delete has ended, and its chunks have orders of their own
+			_, _ = a.Tend(ctx, name) // or else the next sweep does
+		}
 	}
 	block.Data = m.encode()
-	if list.err != nil {
-		list = a.enlist(ctx, name) // the manifest has waited for its own cohort, and the list's may be back too
+	tree.noteAsSource(stamps)
+	noteManifest(stamps, block.Data)
+	if unlisted != nil {
+		unlisted = a.label(ctx, name) // the manifest has waited for its own cohort, and the label's may be back too
 	}
-	f.Manifest, f.Block, f.Unlisted, f.ListGap = m, block, list.err, list.gap
-	return f, nil
+	f.Manifest, f.Block, f.Unlisted = m, block, unlisted
+	return f, a.heed(f.Doubts())
 }
 
 // upload stores the chunks of a tree, and gives m their root and counts.
 // It returns what the new chunks count against a quota, with their manifest if there are any.
 func (a *Archive) upload(ctx context.Context, tree *diskTree, m *Manifest, spare *slack, o AddOptions) (charged int64, err error) {
-	u := &uploader{AddOptions: o, archive: a, space: m.space, spare: spare, uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
+	u := a.newUploader(ctx, m.space, o)
+	u.spare = spare
 	w := newTreeWriter(u.save)
+	w.stamps, w.reuse, w.reread = openStamps(o.Stamps, m.space, !o.DryRun), u.reuse, tree.read
+	var root *page
 	if err = tree.copyTo(u.uploads.ctx, w, o); err == nil {
-		m.root, err = w.finish()
+		root, err = w.finish()
 	}
-	if err := u.uploads.finish(err); err != nil {
+	err = u.uploads.finish(err)
+	if w.stamps.close(err == nil); err != nil {
 		return 0, cmp.Or(context.Cause(ctx), err) // the manifest was not sent, whatever became of a chunk that was cut short
 	}
-	if m.Counts, charged = w.Counts, u.charged.Load(); charged > 0 {
-		charged += int64(len(m.encode())) + client.RevisionOverheadBytes + listBytes
-		if len(tree.mounts) > 0 {
-			charged += int64(len(tree.mountRecord())) + client.RevisionOverheadBytes
+	if u.lacksStamped.Load() {
+		if o.Progress.Done.Store(0); o.DryRun {
+			o.Progress.Moved.Store(0)
 		}
+		return a.upload(ctx, tree, m, spare, AddOptions{DryRun: o.DryRun, Progress: o.Progress})
+	}
+	if m.root, m.Counts, charged = root, w.Counts, u.charged.Load(); charged > 0 {
+		charged += int64(len(m.encode())) + client.RevisionOverheadBytes + listBytes
 	}
 	return charged, nil
 }
@@ -252,6 +294,31 @@ type uploader struct {
 	uploads transfers
 	sent    *recent.Map[proof.Hash, bool]
 	charged atomic.Int64 // what the chunks that were sent count against a quota
+
+	lacksStamped atomic.Bool // the network does not have some chunk of a file that was not read
+}
+
+func (a *Archive) newUploader(ctx context.Context, space Space, o AddOptions) *uploader {
+	return &uploader{AddOptions: o, archive: a, space: space, spare: room{}.slack(0, false), uploads: newTransfers(ctx), sent: recent.New[proof.Hash, bool](sentMemory)}
+}
+
+// reuse makes sure that the network still has a chunk whose bytes have not been read.
+func (u *uploader) reuse(c stampedChunk) (blob, error) {
+	b := blob{size: c.Size, ChunkID: ChunkID{u.space, c.Hash}}
+	u.Progress.Done.Add(c.Size)
+	if sent, _ := u.sent.Get(b.Hash); sent || u.lacksStamped.Load() {
+		return b, context.Cause(u.uploads.ctx)
+	}
+	u.sent.Put(b.Hash, true)
+	return b, u.uploads.start(0, func(ctx context.Context) error {
+		for _, name := range b.names() {
+			if u.archive.has(ctx, name, u.archive.newestProof(ctx, u.archive.chunks, name), b.Hash, nil) {
+				return nil
+			}
+		}
+		u.lacksStamped.Store(true)
+		return nil
+	})
 }
 
 // save is a sink.
@@ -300,7 +367,7 @@ func (u *uploader) upload(ctx context.Context, b blob, stored []byte, share *sha
 		if newest != nil && !newest.Kept && contentOf(newest) != proof.ContentRoot(stored) {
 			u.Progress.Unmended.Add(1)
 		}
-		_, err := a.put(ctx, a.chunks, name, stored, client.PutOptions{Patience: u.spare.patience(), Progress: func(bytes int) {
+		_, err := a.put(ctx, a.chunks, name, stored, client.PutOptions{Bulk: true, Patience: u.spare.patience(), Progress: func(bytes int) {
 			alive()
 			share.advance(int(int64(bytes) * b.size / int64(len(stored))))
 		}})

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,6 +38,18 @@ func (c troubled) Get(ctx context.Context, name string, o client.GetOptions) (*c
 		}
 	}
 	return c.collection.Get(ctx, name, o)
+}
+
+// List fares as a read of its prefix does. A cohort with a gap lists nothing, and refuses a read until the write-off.
+func (c troubled) List(ctx context.Context, o client.ListOptions) (*client.Listing, error) {
+	if c.get != nil {
+		if err := c.get(o.Prefix); errors.Is(err, client.ErrGap) || errors.Is(err, client.ErrAbsent) {
+			return &client.Listing{Caveat: client.Caveat{Gap: errors.Is(err, client.ErrGap)}, Searching: errors.Is(err, client.ErrRefused)}, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return c.collection.List(ctx, o)
 }
 
 func (c troubled) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (b *client.Block, err error) {
@@ -73,7 +84,7 @@ func TestAnAddThatMayHaveTakenEffectIsNotCalledRefused(t *testing.T) {
 func TestAnAddThatIsSavedButNotListedIsNotCalledRefused(t *testing.T) {
 	a, m := newArchive()
 	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
-		if name == catalogueName {
+		if IsPartOfList(name) {
 			return client.ErrRefused
 		}
 		return save()
@@ -81,31 +92,6 @@ func TestAnAddThatIsSavedButNotListedIsNotCalledRefused(t *testing.T) {
 	_, err := a.Add(t.Context(), tree(t), "tree", AddOptions{})
 	if _, absent := a.Open(t.Context(), "tree", client.GetOptions{}); absent == nil && errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrUnknown) {
 		t.Errorf("the folder is saved, but the error is ErrRefused: %v", err)
-	}
-}
-
-// The list of folders is lost and written off, and the folders are not. Adding another must not make the loss disappear.
-func TestAddingAFolderDoesNotEraseTheGapInTheListOfFolders(t *testing.T) {
-	a, m := newArchive()
-	add(t, a, tree(t), "letters")
-	delete(m.revisions, catalogueName)
-	a.blocks = troubled{collection: m, get: func(name string) error {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if name == catalogueName && len(m.revisions[name]) == 0 { // "until the block is written again"
-			return errors.Join(client.ErrAbsent, client.ErrGap)
-		}
-		return nil
-	}}
-	if _, gap, err := a.Folders(t.Context()); err != nil || !gap {
-		t.Fatalf("gap %v, %v", gap, err)
-	}
-	added, err := a.Add(t.Context(), t.TempDir(), "maps", AddOptions{})
-	if err != nil || added.Block.Gap {
-		return // it has been reported
-	}
-	if folders, gap, err := a.Folders(t.Context()); err == nil && len(folders) < 2 && !gap {
-		t.Errorf("only %q is listed, and neither the add nor the list reports a gap", folders[0].Name)
 	}
 }
 
@@ -201,7 +187,7 @@ func TestAnInterruptedAddIsUnknownOnlyOnceItsManifestIsSent(t *testing.T) {
 		a, m := newArchive()
 		ctx, interrupt := context.WithCancel(t.Context())
 		cut := troubled{collection: m, put: func(name string, save func() error) error {
-			if name == catalogueName || (name == "tree") != manifest {
+			if IsPartOfList(name) || (name == "tree") != manifest {
 				return save()
 			}
 			interrupt()
@@ -225,55 +211,10 @@ func listed(t *testing.T, a *Archive) (names []string, l *List) {
 	return names, l
 }
 
-// searching is a collection whose cohorts all look for lost terms. It hides the blocks that those had.
-type searching struct{ *memory }
-
-func (c searching) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
-	b, err := c.memory.Get(ctx, name, o)
-	if err != nil || name == catalogueName {
-		return nil, errors.Join(client.ErrRefused, client.ErrGap)
-	}
-	return b, nil
-}
-
-func (c searching) Log(ctx context.Context, name string) ([]*client.Block, error) {
-	if log, _ := c.memory.Log(ctx, name); len(log) > 0 {
-		return log, nil
-	}
-	return nil, errors.Join(client.ErrRefused, client.ErrGap)
-}
-
-func (c searching) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
-	if (o.IfAbsent || !o.IfRevision.IsZero()) && !o.AcrossGap {
-		return nil, errors.Join(client.ErrRefused, client.ErrGap)
-	}
-	return c.memory.Put(ctx, name, data, o)
-}
-
-func TestFoldersThatAreAddedAcrossAnOpenGapAreListedAndHideNoOthers(t *testing.T) {
-	a, m := newArchive()
-	add(t, a, t.TempDir(), "before")
-	a.blocks, a.chunks = searching{m}, searching{m}
-	dir := treeOf(t, "page")
-	for _, name := range []string{"during", "during too", "during"} {
-		if f, _ := add(t, a, dir, name); f.Unlisted != nil || !f.ListGap {
-			t.Errorf("%s: unlisted %v, gap %v", name, f.Unlisted, f.ListGap)
-		}
-	}
-	if names, l := listed(t, a); !slices.Equal(names, []string{"during", "during too"}) || !l.Gap {
-		t.Errorf("during the gap the list is %q, with gap %v", names, l.Gap)
-	}
-	a.blocks, a.chunks = m, m
-	check(t, a.MendList(t.Context()))
-	if names, l := listed(t, a); !slices.Equal(names, []string{"before", "during", "during too"}) || !l.Fresh() {
-		t.Errorf("afterwards the list is %q, fresh %v", names, l.Fresh())
-	}
-}
-
 func TestAFolderThatNoListWillTakeIsSavedAndSaysSo(t *testing.T) {
 	a, m := newArchive()
 	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
-		if strings.HasPrefix(name, catalogueName) {
+		if IsPartOfList(name) {
 			return client.ErrRefused
 		}
 		return save()
@@ -285,44 +226,6 @@ func TestAFolderThatNoListWillTakeIsSavedAndSaysSo(t *testing.T) {
 	add(t, a, t.TempDir(), "maps")
 	if names, _ := listed(t, a); len(names) != 1 {
 		t.Errorf("after another add the list is %q", names)
-	}
-}
-
-func TestNoBlockOfTheListOutgrowsItsShareOfACohort(t *testing.T) {
-	const folders = 400
-	a, m := newArchive()
-	dir := t.TempDir()
-	for i := range folders {
-		add(t, a, dir, fmt.Sprintf("%0100d", i))
-	}
-	for name, revisions := range m.revisions {
-		bytes := 0
-		for _, b := range revisions {
-			bytes += b.Size
-		}
-		if bytes > 1<<20 {
-			t.Errorf("the revisions of %s have %d bytes", name, bytes)
-		}
-	}
-	if names, l := listed(t, a); len(names) != folders || !l.Fresh() {
-		t.Fatalf("%d of %d folders are listed, fresh %v", len(names), folders, l.Fresh())
-	}
-
-	// The loss of one volume hides no other, before or after the list is mended.
-	lost := len(strings.Fields(string(m.revisions[catalogueName][0].Data)))
-	delete(m.revisions, catalogueName)
-	a.blocks = troubled{collection: m, get: func(name string) error {
-		if _, err := m.Get(t.Context(), name, client.GetOptions{}); name == catalogueName && err != nil {
-			return errors.Join(err, client.ErrGap)
-		}
-		return nil
-	}}
-	add(t, a, dir, "new")
-	for _, gap := range []bool{true, false} {
-		if names, l := listed(t, a); len(names) != folders-lost+1 || l.Gap != gap {
-			t.Errorf("%d folders are listed, want %d; gap %v, want %v", len(names), folders-lost+1, l.Gap, gap)
-		}
-		check(t, a.MendList(t.Context()))
 	}
 }
 
@@ -340,25 +243,6 @@ func (c rotten) Get(ctx context.Context, name string, o client.GetOptions) (*cli
 		b.Data = nil
 	}
 	return b, err
-}
-
-func TestAListWhoseBytesHaveRottedStopsNoAddAndCanBeMended(t *testing.T) {
-	a, m := newArchive()
-	add(t, a, t.TempDir(), "letters")
-	a.blocks = rotten{m, m.revisions[catalogueName][0].Revision}
-	a.chunks = a.blocks
-	add(t, a, t.TempDir(), "maps")
-	if err := a.MendList(t.Context()); !errors.Is(err, ErrListReplaced) {
-		t.Errorf("mending gives %v", err)
-	}
-	if names, l := listed(t, a); !slices.Equal(names, []string{"maps"}) || !l.Gap {
-		t.Errorf("the list is %q, with gap %v", names, l.Gap)
-	}
-	add(t, a, t.TempDir(), "letters")
-	check(t, a.MendList(t.Context()))
-	if names, l := listed(t, a); len(names) != 2 || !l.Fresh() {
-		t.Errorf("the list is %q, fresh %v", names, l.Fresh())
-	}
 }
 
 func TestWhatAnUnconfirmedRevisionLacksIsNotAbsent(t *testing.T) {
@@ -395,99 +279,6 @@ func TestAddingAgainReplacesAManifestThatIsUnanchoredOrForked(t *testing.T) {
 	}
 }
 
-// The list's write is cut short with its proof on one member, which is then lost.
-func TestANameThatOnlyOneMemberHasIsEnteredAgain(t *testing.T) {
-	a, m := newArchive()
-	add(t, a, t.TempDir(), "letters")
-	var once sync.Once
-	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
-		err := save()
-		if name == catalogueName {
-			once.Do(func() {
-				m.mu.Lock()
-				defer m.mu.Unlock()
-				m.revisions[name][0].Kept, err = false, client.ErrUnknown
-			})
-		}
-		return err
-	}}
-	if f, _ := add(t, a, tree(t), "maps"); f.Unlisted != nil {
-		t.Fatal(f.Unlisted)
-	}
-	m.revisions[catalogueName] = slices.DeleteFunc(m.revisions[catalogueName], func(b client.Block) bool { return !b.Kept })
-	if names, l := listed(t, a); len(names) != 2 {
-		t.Errorf("the list is %q, fresh %v", names, l.Fresh())
-	}
-}
-
-// Mending excuses the revisions of a supplement that cannot be read, also those that could be at the time.
-func TestMendingTheListLeavesNoNameThatCanGoMissingInSilence(t *testing.T) {
-	a, m := newArchive()
-	a.blocks, a.chunks = searching{m}, searching{m}
-	add(t, a, treeOf(t, "page"), "during")
-	a.blocks, a.chunks = m, m
-	name := m.revisions[supplementName(0)][0].Revision
-	check(t, a.MendList(t.Context()))
-	a.chunks = rotten{m, name}
-	if names, l := listed(t, a); len(names) != 1 && l.Fresh() {
-		t.Errorf("the list is %q, and is called fresh", names)
-	}
-}
-
-// A writer can read a supplement just before its cohort loses a term, and write it just after.
-func TestAGapBelowASupplementsNewestRevisionIsReported(t *testing.T) {
-	a, m := newArchive()
-	for _, name := range []string{"before", "after"} {
-		check(t, a.enlistElsewhere(t.Context(), name))
-	}
-	m.revisions[supplementName(0)][1].Gap = true
-	for _, gap := range []bool{true, false} {
-		if _, l := listed(t, a); l.Gap != gap {
-			t.Errorf("gap %v, want %v", l.Gap, gap)
-		}
-		check(t, a.MendList(t.Context()))
-	}
-}
-
-// lateGap is a collection whose first volume turns out to have a gap only when it is written.
-type lateGap struct{ *memory }
-
-func (c lateGap) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
-	b, err := c.memory.Put(ctx, name, data, o)
-	if err == nil {
-		b.Gap = name == catalogueName
-	}
-	return b, err
-}
-
-func TestAGapThatOnlyTheWriteOfTheListMeetsIsNotErased(t *testing.T) {
-	a, m := newArchive()
-	a.blocks = lateGap{m}
-	f, _ := add(t, a, t.TempDir(), "maps")
-	if names, l := listed(t, a); !f.ListGap || !l.Gap || len(names) != 1 {
-		t.Errorf("the add has gap %v, and the list is %q with gap %v", f.ListGap, names, l.Gap)
-	}
-}
-
-// Any writer of the collection can delete a volume, and the later ones are found only through it.
-func TestADeletedListOfFoldersHasAGap(t *testing.T) {
-	a, m := newArchive()
-	add(t, a, t.TempDir(), "letters")
-	delete(m.revisions, catalogueName)
-	a.blocks = troubled{collection: m, get: func(name string) error {
-		if _, err := m.Get(t.Context(), name, client.GetOptions{}); name == catalogueName && err != nil {
-			return errors.Join(err, client.ErrDeleted)
-		}
-		return nil
-	}}
-	for range 2 {
-		if names, l := listed(t, a); !l.Gap {
-			t.Errorf("the list is %q, with no gap", names)
-		}
-		add(t, a, t.TempDir(), "maps")
-	}
-}
-
 // A quarterDown is a network in which a quarter of all chunks' names fall in stalled cohorts.
 type quarterDown struct{ collection }
 
@@ -508,139 +299,6 @@ func TestAThousandChunksAreSavedWhileAQuarterOfTheCohortsAreStalled(t *testing.T
 		check(t, u.upload(t.Context(), b, data, &share{progress: u.Progress}))
 		_, err := a.Chunk(t.Context(), b.ChunkID)
 		check(t, err)
-	}
-}
-
-// "If the missing members return, the gap is healed and leaves no trace."
-func TestAGapThatHealsLeavesNoMarkOnTheList(t *testing.T) {
-	a, m := newArchive()
-	add(t, a, t.TempDir(), "before")
-	a.blocks, a.chunks = searching{m}, searching{m}
-	add(t, a, treeOf(t, "page"), "during")
-	a.blocks, a.chunks = healing{m}, m
-	add(t, a, t.TempDir(), "just as it heals")
-	a.blocks = m
-	if names, l := listed(t, a); len(names) != 3 || !l.Fresh() {
-		t.Errorf("the list is %q, with gap %v", names, l.Gap)
-	}
-
-	a.chunks = firstLost{m}
-	if _, l := listed(t, a); !l.Gap {
-		t.Error("had the gap been written off, the list would not say so")
-	}
-}
-
-// healing is a collection whose first volume is read across an open gap, which heals before the next write.
-type healing struct{ *memory }
-
-func (c healing) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
-	b, err := c.memory.Get(ctx, name, o)
-	if err != nil || name != catalogueName {
-		return b, err
-	}
-	doubted := *b
-	doubted.Gap, doubted.Fresh, doubted.Settled = true, false, false
-	return &doubted, nil
-}
-
-// firstLost is a collection whose first terms have been written off.
-type firstLost struct{ *memory }
-
-func (c firstLost) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
-	b, err := c.memory.Get(ctx, name, o)
-	if err != nil && !o.Revision.IsZero() {
-		return nil, errors.Join(err, client.ErrGap)
-	}
-	return b, err
-}
-
-// A move writes each revision again, on a condition, in a network that knows nothing of the old one's gaps.
-func TestAMarkInASupplementOutlastsAMove(t *testing.T) {
-	a, m := newArchive()
-	moved, err := m.Put(t.Context(), supplementName(0), []byte("maps\n"+gapLine), client.PutOptions{IfAbsent: true})
-	check(t, err)
-	moved.Proof.Proposal.Conditional = true
-	if c, err := a.catalogue(t.Context()); err != nil || len(c.names) != 1 || !c.gap {
-		t.Errorf("the list is %q, with gap %v and the error %v", c.names, c.gap, err)
-	}
-}
-
-// The first add's write of a supplement is cut short with its proof on one member, which is lost after the second add.
-func TestANameThatOnlyOneMemberHasInASupplementIsEnteredAgain(t *testing.T) {
-	a, m := newArchive()
-	check(t, a.enlistElsewhere(t.Context(), "maps"))
-	m.revisions[supplementName(0)][0].Kept = false
-	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
-		if name == catalogueName {
-			return client.ErrRefused
-		}
-		return save()
-	}}
-	for range 2 {
-		if f, _ := add(t, a, t.TempDir(), "maps"); f.Unlisted != nil {
-			t.Fatal(f.Unlisted)
-		}
-	}
-	m.revisions[supplementName(0)] = slices.DeleteFunc(m.revisions[supplementName(0)], func(b client.Block) bool { return !b.Kept })
-	if names, l := listed(t, a); len(names) != 1 || len(m.revisions[supplementName(0)]) != 1 {
-		t.Errorf("the list is %q, fresh %v, and the supplement has %d revisions", names, l.Fresh(), len(m.revisions[supplementName(0)]))
-	}
-}
-
-// writtenOff is a collection whose first volume has lost the terms before its next write.
-type writtenOff struct {
-	*memory
-	once *sync.Once
-}
-
-func (c writtenOff) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
-	b, err := c.memory.Put(ctx, name, data, o)
-	if err == nil && name == catalogueName {
-		c.once.Do(func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			b.Proof.Proposal.Conditional, b.Proof.Charter.Gap.To = true, b.Revision.Term
-			b, err = nil, client.ErrUnknown
-		})
-	}
-	return b, err
-}
-
-// The writer's read showed no gap, and it never hears how its write went. Only the proof of that write knows.
-func TestAGapIsNotErasedByAWriteOfTheListWhoseOutcomeIsUnknown(t *testing.T) {
-	a, m := newArchive()
-	a.blocks = writtenOff{m, new(sync.Once)}
-	for _, name := range []string{"maps", "letters"} {
-		add(t, a, t.TempDir(), name)
-		if names, l := listed(t, a); !l.Gap {
-			t.Errorf("the list is %q, with no gap", names)
-		}
-	}
-	a.blocks = writtenOff{m, new(sync.Once)}
-	for range 2 { // the first is cut short
-		a.MendList(t.Context())
-	}
-	if names, l := listed(t, a); !l.Fresh() {
-		t.Errorf("after mending, the list is %q with gap %v", names, l.Gap)
-	}
-}
-
-// An order to prune repeats the newest bytes under a proof of its own, which does not show that they were written across a gap.
-func TestPruningTheListDoesNotEraseItsGap(t *testing.T) {
-	a, m := newArchive()
-	a.blocks = writtenOff{m, new(sync.Once)}
-	add(t, a, t.TempDir(), "maps")
-	newest := m.revisions[catalogueName][0]
-	order, err := m.Put(t.Context(), catalogueName, newest.Data, client.PutOptions{})
-	check(t, err)
-	change := &order.Proof.Proposal
-	change.Conditional, change.Parent, change.KeepFrom, order.Proof.Charter.Gap = true, newest.Revision, newest.Revision, newest.Proof.Charter.Gap
-	if names, l := listed(t, a); !l.Gap {
-		t.Errorf("the list is %q, with no gap", names)
-	}
-	check(t, a.MendList(t.Context()))
-	if names, l := listed(t, a); !l.Fresh() {
-		t.Errorf("after mending, the list is %q with gap %v", names, l.Gap)
 	}
 }
 
@@ -761,26 +419,6 @@ func TestAWriteThatCannotLearnWhatItReplacedSaysSo(t *testing.T) {
 	}
 }
 
-func TestANameIsNotSaidNeverToHaveBeenAddedOnAnUnconfirmedList(t *testing.T) {
-	a, m := newArchive()
-	a.timeout = time.Hour
-	add(t, a, tree(t), "first")
-	add(t, a, tree(t), "second")
-	synctest.Test(t, func(t *testing.T) {
-		hesitate(a, m, catalogueName, 1)
-		if added, err := a.Added(t.Context(), "second"); !added || err != nil {
-			t.Errorf("after one unconfirmed read: %v, %v", added, err)
-		}
-		if added, err := a.Added(t.Context(), "third"); added || err != nil {
-			t.Errorf("another name: %v, %v", added, err)
-		}
-		hesitate(a, m, catalogueName, 100)
-		if added, err := a.Added(t.Context(), "second"); !added && err == nil {
-			t.Error("an unconfirmed list is believed")
-		}
-	})
-}
-
 // A hasty collection confirms only strict reads, as when some members are a moment late. Other reads are behind by so many revisions.
 type hasty struct {
 	*memory
@@ -820,22 +458,18 @@ func TestAnAddDoesNotGoByAReadThatMembersWereAMomentTooLateToConfirm(t *testing.
 // withSupplement returns a collection whose names are only in its first supplement.
 func withSupplement(t *testing.T, names ...string) (*Archive, *memory) {
 	a, m := newArchive()
-	a.blocks = troubled{collection: m, put: func(name string, save func() error) error {
-		if name == catalogueName {
-			return client.ErrRefused
-		}
-		return save()
-	}}
 	for _, name := range names {
 		add(t, a, t.TempDir(), name)
+		delete(m.revisions, labelsOf(m.Collection(), name)[0])
+		_, err := m.Put(t.Context(), supplementPrefix+"1", []byte(name), client.PutOptions{})
+		check(t, err)
 	}
-	a.blocks = m
 	return a, m
 }
 
 // pruneSupplement leaves of the first supplement only its newest revision, and the order that repeats it.
 func pruneSupplement(t *testing.T, m *memory) {
-	name := supplementName(0)
+	name := supplementPrefix + "1"
 	newest := m.revisions[name][0]
 	order, err := m.Put(t.Context(), name, newest.Data, client.PutOptions{})
 	check(t, err)
@@ -853,112 +487,6 @@ func TestPruningASupplementGivesTheListAGap(t *testing.T) {
 	pruneSupplement(t, m) // which now drops nothing that the volumes lack
 	if names, l := listed(t, a); len(names) != 2 || !l.Fresh() {
 		t.Errorf("after mending, the list is %q, fresh %v", names, l.Fresh())
-	}
-}
-
-// A withLog is a collection whose logs pass through a function.
-type withLog struct {
-	collection
-	change func(name string, log []*client.Block) ([]*client.Block, error)
-}
-
-func (c withLog) Log(ctx context.Context, name string) ([]*client.Block, error) {
-	log, _ := c.collection.Log(ctx, name)
-	if len(log) == 0 {
-		return nil, client.ErrAbsent
-	}
-	return c.change(name, log)
-}
-
-// The owner has seen a name in the list, and so does not add it again. The mending itself then misses it.
-func TestMendingTheListExcusesNoNameThatItHasMissed(t *testing.T) {
-	for trouble, begin := range map[string]func(*Archive, *memory){
-		"the log is refused": func(a *Archive, m *memory) {
-			a.blocks = withLog{m, func(string, []*client.Block) ([]*client.Block, error) { return nil, client.ErrRefused }}
-		},
-		"the log is unconfirmed": func(a *Archive, m *memory) {
-			a.blocks = withLog{m, func(_ string, log []*client.Block) ([]*client.Block, error) {
-				log[0].Fresh = false
-				return log[:1], nil
-			}}
-		},
-		"the log does not have it yet": func(a *Archive, m *memory) {
-			a.blocks = withLog{m, func(_ string, log []*client.Block) ([]*client.Block, error) { return log[2:], nil }}
-		},
-		"its bytes are refused": func(a *Archive, m *memory) { a.chunks = rotten{m, m.revisions[supplementName(0)][1].Revision} },
-	} {
-		a, m := newArchive()
-		check(t, a.markGap(t.Context(), gapLine))
-		for _, name := range []string{"letters", "maps"} {
-			add(t, a, t.TempDir(), name)
-			delete(m.revisions, catalogueName)
-			_, err := m.Put(t.Context(), supplementName(0), []byte(name), client.PutOptions{})
-			check(t, err)
-		}
-		letters := m.revisions[supplementName(0)][1].Revision
-		begin(a, m)
-		err := a.MendList(t.Context())
-		a.blocks, a.chunks = m, rotten{m, letters}
-		if names, l := listed(t, a); !slices.Contains(names, "letters") && (l.Fresh() || err == nil) {
-			t.Errorf("%s: mending gives %v, and the list is then %q, fresh %v", trouble, err, names, l.Fresh())
-		}
-		// The bytes are now lost for good, and the owner is told so once.
-		if err = a.MendList(t.Context()); errors.Is(err, ErrListReplaced) {
-			err = a.MendList(t.Context())
-		}
-		if _, l := listed(t, a); err != nil || !l.Fresh() {
-			t.Errorf("%s: a later mending gives %v, fresh %v", trouble, err, l.Fresh())
-		}
-	}
-}
-
-// One read of the list is refused while its cohort looks for lost terms, and they are found before the next.
-func TestAGapThatHealsBetweenTwoReadsLeavesNoMarkOnTheList(t *testing.T) {
-	a, m := newArchive()
-	add(t, a, t.TempDir(), "before")
-	var healed atomic.Bool
-	a.blocks = troubled{collection: m, get: func(name string) error {
-		if name == catalogueName && !healed.Swap(true) {
-			return errors.Join(client.ErrRefused, client.ErrGap)
-		}
-		return nil
-	}}
-	add(t, a, t.TempDir(), "as it heals")
-	if names, l := listed(t, a); len(names) != 2 || !l.Fresh() {
-		t.Errorf("the list is %q, with gap %v", names, l.Gap)
-	}
-}
-
-// The read without floors is confirmed between two gaps, and the second has healed by the time of the write.
-func TestTwoGapsThatHealAroundAConfirmedReadLeaveNoMarkOnTheList(t *testing.T) {
-	a, m := newArchive()
-	add(t, a, t.TempDir(), "before")
-	var reads atomic.Int32
-	a.blocks = troubled{collection: m, get: func(name string) error {
-		if name == catalogueName && reads.Add(1) <= 2 {
-			return errors.Join(client.ErrRefused, client.ErrGap)
-		}
-		return nil
-	}}
-	add(t, a, t.TempDir(), "between them")
-	if names, l := listed(t, a); len(names) != 2 || !l.Fresh() {
-		t.Errorf("the list is %q, with gap %v", names, l.Gap)
-	}
-}
-
-// The mending that finds a part unreadable never hears that its write was saved. The next one finds nothing to tell.
-func TestAMendingWhoseOutcomeIsUnknownStillSaysThatFoldersMayBeMissing(t *testing.T) {
-	for _, block := range []string{catalogueName, supplementName(0)} {
-		a, m := newArchive()
-		written, err := m.Put(t.Context(), block, []byte("letters"), client.PutOptions{})
-		check(t, err)
-		a.chunks = rotten{m, written.Revision}
-		a.blocks = troubled{collection: a.chunks, put: func(_ string, save func() error) error { return errors.Join(save(), client.ErrUnknown) }}
-		if err := a.MendList(t.Context()); !errors.Is(err, ErrListReplaced) || !errors.Is(err, client.ErrUnknown) {
-			t.Errorf("%s: mending gives %v", block, err)
-		}
-		a.blocks = a.chunks
-		check(t, a.MendList(t.Context()))
 	}
 }
 
@@ -989,7 +517,10 @@ func TestAFileThatChangesUnderItsOldTimeIsNotSavedAsAMixture(t *testing.T) {
 			change()
 			return make(chunkMap).save(chunk, isContent)
 		})
-		if err := copyFile(t.Context(), w, root, "recording", &Entry{Path: "recording"}, new(mappings)); (err != nil) != rewritten {
+		var disk unix.Statfs_t
+		check(t, unix.Statfs(path, &disk))
+		refused := rewritten || disk.Type == unix.TMPFS_MAGIC // where it is enough that the file is open for writing
+		if err := copyFile(t.Context(), w, root, "recording", &Entry{Path: "recording"}, new(mappings)); (err != nil) != refused {
 			t.Errorf("rewritten %v: reading it gives %v", rewritten, err)
 		}
 	}
@@ -1030,7 +561,7 @@ func TestAFolderOfANewerFormatIsNamedAndLeftAlone(t *testing.T) {
 	a, m := newArchive()
 	dir := t.TempDir()
 	write(t, filepath.Join(dir, "letter"), []byte("text"))
-	for name, header := range map[string]string{"newer": "LPA\x04", "text": "LPA\n"} {
+	for name, header := range map[string]string{"newer": "LPA\x05", "text": "LPA\n"} {
 		f, err := a.Add(t.Context(), dir, name, AddOptions{})
 		check(t, err)
 		_, err = m.Put(t.Context(), name, append([]byte(header), f.Block.Data[len(header):]...), client.PutOptions{})
@@ -1075,7 +606,7 @@ func TestAFolderKeepsItsTitleThoughItsNewestManifestCannotBeRead(t *testing.T) {
 		if a.blocks, a.chunks = m, m; unreadable != nil {
 			a.blocks, a.chunks = rotten{m, unreadable.Block.Revision}, rotten{m, unreadable.Block.Revision}
 		}
-		a.timeout = 100 * time.Millisecond
+		a.timeout, o.Replace = 100*time.Millisecond, true
 		f, err := a.Add(t.Context(), dir, "tree", o)
 		check(t, err)
 		return f

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -28,7 +29,7 @@ var (
 )
 
 const (
-	reservedPrefix = ".lanternpost/"
+	reservedPrefix = record.ReservedPrefix
 	attempts       = 4 // at one call, so that a handover does not end a long transfer
 
 	// Transfers are bounded by their plain bytes, which bounds memory, and each counts
@@ -45,26 +46,39 @@ type collection interface {
 	Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error)
 	Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error)
 	Log(ctx context.Context, name string) ([]*client.Block, error)
+	List(ctx context.Context, o client.ListOptions) (*client.Listing, error)
+}
+
+type unhidden struct{ *client.Client }
+
+func (u unhidden) Log(ctx context.Context, name string) ([]*client.Block, error) {
+	return u.LogWith(ctx, name, client.LogOptions{Hidden: true})
 }
 
 // An Archive is the folders in one collection. It is safe for concurrent use.
 type Archive struct {
 	// Cache, if it is set before the first call, keeps the chunks that are read.
 	Cache *Cache
+	// TrustListing lets [Archive.Reclaim] erase chunks whose users only a listing can find, as are all that an earlier release stored. It is
+	// off because a listing that lacks a copy of a manifest would cost that its files. Set it if there are no such copies. See journal/freeing-space.md.
+	TrustListing bool
 
-	blocks        collection                                  // for manifests and the catalogue
+	blocks        collection                                  // for manifests
 	chunks        collection                                  // the same, but without floors
+	unhidden      collection                                  // the same again, but its logs have what is hidden too; it may be nil
 	usage         func(context.Context) (client.Usage, error) // nil if there can be no quota
 	timeout       time.Duration
 	reads, writes pace
-	caller        *client.Client // says which caveats are errors; if it is nil, none are
+	contents      *semaphore.Weighted // the window that the uploads of all objects share
+	caller        *client.Client      // says which caveats are errors; if it is nil, none are
 }
 
 // New returns the archive in a client's collection. A timeout, unless it is zero, bounds each call for one
 // block even while its bytes are moving. A whole transfer takes as long as its context allows.
 func New(c *client.Client, timeout time.Duration) *Archive {
 	blocks := c.AllowCaveats()
-	return &Archive{blocks: blocks, chunks: blocks.WithoutFloors(), usage: c.Usage, timeout: timeout, caller: c}
+	return &Archive{blocks: blocks, chunks: blocks.WithoutFloors(), unhidden: unhidden{blocks.WithoutFloors()}, usage: c.Usage, timeout: timeout, caller: c,
+		contents: semaphore.NewWeighted(2 * windowBytes)}
 }
 
 // heed returns the error, if any, that goes beside an answer with that caveat.
@@ -73,6 +87,13 @@ func (a *Archive) heed(caveat client.Caveat) error {
 		return nil
 	}
 	return a.caller.Heed(caveat)
+}
+
+func (a *Archive) mayWrite(ctx context.Context, name string) error {
+	if a.caller == nil {
+		return nil
+	}
+	return a.caller.MayWrite(ctx, name)
 }
 
 // Progress counts a transfer's bytes before compression, and may be read while it runs.
@@ -137,6 +158,7 @@ func (a *Archive) get(ctx context.Context, in collection, name string, o client.
 func (a *Archive) put(ctx context.Context, in collection, name string, data []byte, o client.PutOptions) (*client.Block, error) {
 	ctx, cancel := client.WithTimeout(ctx, a.timeout)
 	defer cancel()
+	o.Enrolled = true // only Commit saves a block that names chunks
 	return in.Put(ctx, name, data, o)
 }
 
@@ -144,6 +166,11 @@ func (a *Archive) log(ctx context.Context, in collection, name string) ([]*clien
 	ctx, cancel := client.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	return in.Log(ctx, name)
+}
+
+// wholeLog returns the log of a chunk, with the revisions that are hidden.
+func (a *Archive) wholeLog(ctx context.Context, name string) ([]*client.Block, error) {
+	return a.log(ctx, cmp.Or(a.unhidden, a.chunks), name)
 }
 
 // transfers runs many transfers of chunks at once, until one fails.

@@ -172,7 +172,7 @@ func TestRestoreFetchesOnlyWhatIsWrong(t *testing.T) {
 	check(t, os.Chtimes(run, time.Time{}, info.ModTime()))
 
 	var progress Progress
-	check(t, f.Restore(t.Context(), out, RestoreOptions{Progress: &progress}))
+	check(t, f.Restore(t.Context(), out, RestoreOptions{Overwrite: true, Progress: &progress}))
 	if moved := progress.Moved.Load(); moved != info.Size() || !maps.Equal(snapshot(t, out), snapshot(t, dir)) {
 		t.Errorf("fetched %d bytes, want %d and the same tree", moved, info.Size())
 	}
@@ -208,7 +208,7 @@ func TestRestoreGoesThroughNoLinkInItsTarget(t *testing.T) {
 	check(t, os.Symlink(outside+"/precious", out+"/large"))
 	check(t, os.Link(outside+"/precious", out+"/empty"))
 	before := snapshot(t, outside)
-	check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+	check(t, f.Restore(t.Context(), out, RestoreOptions{Overwrite: true}))
 	if !maps.Equal(snapshot(t, outside), before) || !maps.Equal(snapshot(t, out), snapshot(t, dir)) {
 		t.Errorf("outside: %q\ninside: %q", snapshot(t, outside), snapshot(t, out))
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"io"
 	"iter"
 	"slices"
 
@@ -82,6 +83,7 @@ type sink func(chunk []byte, isContent bool) (blob, error)
 // A blobWriter cuts a stream of any length into chunks, in about a MiB of memory.
 type blobWriter struct {
 	save    sink
+	lead    int // so many bytes of each chunk come before those in which a cut is sought
 	pending []byte
 	levels  [maxBlobDepth + 1][]blob // finished blobs that have no parent yet
 }
@@ -91,10 +93,27 @@ func (w *blobWriter) Write(p []byte) (int, error) {
 	return len(p), w.drain(proof.MaxBlockBytes)
 }
 
+// readFrom writes all that r has.
+func (w *blobWriter) readFrom(r io.Reader) error {
+	for {
+		w.pending = slices.Grow(w.pending, min(len(w.pending)+1<<15, proof.MaxBlockBytes-len(w.pending)))
+		n, err := r.Read(w.pending[len(w.pending):min(cap(w.pending), proof.MaxBlockBytes)])
+		if w.pending = w.pending[:len(w.pending)+n]; err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		} else if err := w.drain(proof.MaxBlockBytes); err != nil {
+			return err
+		}
+	}
+}
+
 // drain saves chunks while at least atLeast bytes are pending.
 func (w *blobWriter) drain(atLeast int) error {
 	for len(w.pending) >= atLeast {
-		n := cut(w.pending)
+		next := w.pending[:min(len(w.pending), proof.MaxBlockBytes)]
+		n := min(w.lead, len(next))
+		n += cut(next[n:])
 		b, err := w.save(w.pending[:n], true)
 		if err != nil {
 			return err

@@ -1,100 +1,243 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
-	"time"
+	"sync/atomic"
+	"unicode/utf8"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/wire/shelf"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A collection's names cannot be listed, since they are spread by their hashes. So the catalogue
-// keeps the names of the folders, one to a line, in two kinds of block.
+// Each folder has a label: a block that is written once, before its first manifest, and says only that the name has been a folder's.
+// The folders are found by listing the labels. Those have a shelf of four cohorts, so that takes no longer for a million other blocks or
+// in a large network, and no two writers share a block. A label can also name a folder that has been lost. See journal/catalogue.md.
 //
-// A volume is rewritten for each new name, on condition that it has not changed. When it is full the next
-// one is begun, since every revision counts against the collection's share of the volume's cohort.
-//
-// A supplement takes a name that the volumes' cohort could not. Each of its revisions adds to all those before,
-// so its writes need no condition, and can be made across a gap without hiding what that may bring back.
+// Earlier releases kept the names, one to a line, in a chain of volumes and three supplements. Those are still read, and no name is added to them.
 const (
-	catalogueName    = reservedPrefix + "folders" // the first volume
-	supplementPrefix = catalogueName + "/supplement/"
-	supplements      = 3
+	firstVolume      = reservedPrefix + "folders"
+	supplementPrefix = firstVolume + "/supplement/" // every revision of those counts
+	gapName          = firstVolume + "/gap"
+	maxVolumes       = 256
 
-	// All the revisions of a volume come to about 2 MB for names of 20 bytes, and 12 MB for the shortest.
-	fullVolumeBytes = 8 << 10
-	maxVolumes      = 256
-	// maxCatalogueBytes leaves room for full volumes after a first one of a whole block, as was once written.
-	maxCatalogueBytes = 4 << 20
-	// A reader takes in no more revisions of one supplement than this.
-	maxSupplementRevisions = 20_000
+	// shownBytes is the longest name that stands whole in its label's. A longer one is only in the content.
+	shownBytes = 400
+	// labelsPerPage is what four cohorts send at a time.
+	labelsPerPage = 4000
+	// maxLabelBytes bounds what a stranger's collection can make a reader keep: some hundred thousand names.
+	maxLabelBytes = 8 << 20
 
 	// These lines can be no folder's name.
-	gapLine    = reservedPrefix + "gap"    // names may have been lost; writing the block has ended the gap that said so
-	wholeLine  = reservedPrefix + "whole"  // in a supplement: the owner has accepted what was lost before this revision
-	unreadLine = reservedPrefix + "unread" // in a supplement: the owner has been told that revisions before this one cannot be read
-	moreLine   = reservedPrefix + "more"   // another volume follows, though this one is not full
+	gapLine   = reservedPrefix + "gap"   // folders may have been lost, though no charter of this network says so
+	wholeLine = reservedPrefix + "whole" // the owner has accepted that
 )
 
-// IsReserved reports whether a block is one of the archive's own: a chunk, or a part of the list of folders.
+// IsReserved reports whether a block is one of the archive's own, such as a chunk or a label.
 func IsReserved(name string) bool { return strings.HasPrefix(name, reservedPrefix) }
 
 // AfterReserved comes after every reserved name, and before every other name that does. No name has its last byte.
 const AfterReserved = reservedPrefix + "\xff"
 
-// IsPartOfList reports whether a block is a part of the list of folders.
+// IsPartOfList reports whether a block is one of those from which the folders are listed.
 func IsPartOfList(name string) bool {
-	return name == catalogueName || strings.HasPrefix(name, catalogueName+"/")
+	return strings.HasPrefix(name, shelf.Labels) || strings.HasPrefix(name, firstVolume)
 }
 
-func volumeName(i int) string {
-	if i == 0 {
-		return catalogueName
+// IsListGap reports whether a block is the one that [Archive.MarkListGap] writes.
+func IsListGap(name string) bool { return name == gapName }
+
+// DropsNames reports whether a revision is an order to prune a block whose every revision has the name of a folder.
+func DropsNames(p *proof.Proof) bool {
+	change := &p.Proposal
+	return change.IsOrder() && !change.Cancels && strings.HasPrefix(change.Name, supplementPrefix) && change.Content != proof.ContentRoot([]byte(wholeLine))
+}
+
+// labelsOf returns the blocks that may be a folder's label, in the order in which to try them.
+func labelsOf(collection proof.Key, folder string) []string {
+	if len(folder) > shownBytes {
+		folder = fmt.Sprint(strings.ToValidUTF8(folder[:shownBytes], ""), proof.ContentRoot([]byte(folder)))
 	}
-	return fmt.Sprint(catalogueName, "/", i+1)
+	return slices.Collect(shelf.Names(collection, shelf.Labels+folder))
 }
 
-func supplementName(i int) string { return fmt.Sprint(supplementPrefix, i+1) }
-
-// A part is what one read of a volume or a supplement showed.
-type part struct {
-	name     string
-	names    []string // sorted
-	bytes    int
-	revision proof.Revision // zero if there is none
-	closed   bool           // another volume follows
-	frail    bool           // too few members hold that revision for the next reader to be sure to find it
-
-	entered map[string]proof.Revision // of a supplement: the newest revision that has each name
-	unread  bool                      // of a supplement: some revisions could not be read, and have not been excused
-
-	gap         bool  // lost terms may have held more names
-	unconfirmed bool  // so may members that were not heard
-	refusal     error // why nothing could be read, if that is so
-
-	marks client.Caveat // of the revisions that were read; one that is forked or unanchored may lack names
+// label sees to it that a folder has one, in the first of its cohorts that answers in good time.
+// The first that this client sees gets a floor, by which this client still knows of the folder while a gap hides both.
+func (a *Archive) label(ctx context.Context, folder string) error {
+	in, labels := a.blocks, labelsOf(a.blocks.Collection(), folder)
+	if a.hasSeenAny(labels) {
+		in = a.chunks
+	}
+	_, _, err := hedge(ctx, &a.writes, labels, func(ctx context.Context, _ int, name string, _ func()) (*client.Block, error) {
+		if b := a.kept(ctx, in, name); b != nil && confirmed(b) && contentOf(b) == proof.ContentRoot([]byte(folder)) {
+			return b, nil
+		}
+		return a.put(ctx, in, name, []byte(folder), client.PutOptions{})
+	})
+	return err
 }
 
-// take adds the lines of a revision. Any writer of the collection can have put anything there.
-func (p *part) take(data []byte) {
-	p.bytes += len(data)
-	for line := range strings.SplitSeq(string(data), "\n") {
-		switch {
-		case line == gapLine:
-			p.gap = true
-		case line == moreLine:
-			p.closed = true
-		case checkName(line) == nil:
-			p.names = append(p.names, line)
+// hasSeenAny reports whether this client has, or may have, a floor for one of some labels.
+func (a *Archive) hasSeenAny(labels []string) bool {
+	return slices.ContainsFunc(labels, func(label string) bool {
+		seen, err := a.blocks.Floor(label)
+		return err != nil || !seen.IsZero()
+	})
+}
+
+// A catalogue is the names that folders have had.
+type catalogue struct {
+	names       []string // sorted
+	gap         bool     // lost terms may have held more
+	searching   bool     // some of those are still looked for
+	unconfirmed bool     // members that were not heard may have more
+	unread      string   // a block with names in its content that could not be read, if there is one
+	marked      []string // the blocks that have the gapLine
+	deleted     []string // those that had names in their content, and are deleted
+
+	marks client.Caveat // of the blocks with names in their content; one that is forked or unanchored may lack some
+}
+
+// catalogue returns the names that folders have had. It may leave out those that do not have a prefix.
+func (a *Archive) catalogue(ctx context.Context, prefix string) (c catalogue, _ error) {
+	var labels, volumes findings
+	var listing sync.WaitGroup
+	listing.Go(func() { a.listVolumes(ctx, &volumes) })
+	a.listWithin(ctx, shelf.Labels+prefix[:min(len(prefix), shownBytes-utf8.UTFMax)], shelf.Spans(a.blocks.Collection(), shelf.Labels), &labels)
+	listing.Wait()
+	if labels.bytes+volumes.bytes > maxLabelBytes {
+		return c, fmt.Errorf("%w: the names of the folders take over %d MiB", client.ErrRefused, maxLabelBytes>>20)
+	}
+	entries, caveat, err := append(labels.entries, volumes.entries...), labels.caveat.And(volumes.caveat), cmp.Or(labels.err, volumes.err)
+	if err != nil && len(entries) == 0 {
+		return c, err
+	}
+	c.gap, c.searching, c.unconfirmed = caveat.Gap, labels.searching || volumes.searching, caveat.Unconfirmed || err != nil
+	var unread []string
+	for _, e := range entries {
+		if name, shown := shownIn(e.Name); shown {
+			c.names = append(c.names, name)
+			continue
+		}
+		if c.marks = c.marks.And(e.Doubts()); e.Deleted {
+			c.gap, c.deleted = true, append(c.deleted, e.Name)
+		} else {
+			unread = append(unread, e.Name)
 		}
 	}
+	for _, block := range unread {
+		lines, sure := a.linesOf(ctx, block)
+		if !sure {
+			c.unconfirmed, c.unread = true, block
+		}
+		if c.names = append(c.names, lines...); slices.Contains(lines, gapLine) {
+			c.gap, c.marked = true, append(c.marked, block)
+		}
+	}
+	c.names = sortedSet(slices.DeleteFunc(c.names, func(name string) bool { return checkName(name) != nil }))
+	return c, context.Cause(ctx)
+}
+
+// shownIn returns the folder's name that stands whole in a label's, if it does.
+func shownIn(block string) (name string, shown bool) {
+	name, isLabel := strings.CutPrefix(shelf.Stem(block), shelf.Labels)
+	return name, isLabel && len(name) <= shownBytes
+}
+
+// findings are the blocks with folders' names that some listings have shown.
+type findings struct {
+	entries   []client.Entry
+	bytes     int // of the names
+	caveat    client.Caveat
+	searching bool // as in a [client.Listing]
+	err       error
+}
+
+func (a *Archive) listWithin(ctx context.Context, prefix string, spans []proof.Prefix, f *findings) {
+	for o, more := (client.ListOptions{Prefix: prefix, Deleted: true, Within: spans, Limit: labelsPerPage}), true; more && f.bytes <= maxLabelBytes; {
+		bounded, cancel := client.WithTimeout(ctx, a.timeout)
+		page, err := a.blocks.List(bounded, o)
+		if cancel(); err != nil {
+			f.err = err
+			return
+		}
+		for _, e := range page.Entries {
+			if _, shown := shownIn(e.Name); !shown {
+				f.bytes += e.Size
+			}
+			f.bytes += len(e.Name)
+		}
+		f.entries, f.caveat, f.searching = append(f.entries, page.Entries...), f.caveat.And(page.Caveat), f.searching || page.Searching
+		o.After, more = page.Next, page.Next != ""
+	}
+}
+
+// firstParts are the blocks with which a search for the list of an earlier release begins.
+var firstParts = []string{firstVolume, firstVolume + "/2", supplementPrefix + "1", supplementPrefix + "2", supplementPrefix + "3", gapName}
+
+func (a *Archive) spansOf(names []string) (spans []proof.Prefix) {
+	for _, name := range names {
+		spans = append(spans, proof.NewBlockID(a.blocks.Collection(), name).Prefix(64))
+	}
+	return spans
+}
+
+// listVolumes finds the volumes, the supplements and the mark of a gap. It lists their cohorts and does not just read them, since
+// only a listing heeds the gaps that the owner has accepted. A volume may have been lost, so it goes on until two in a row are missing.
+func (a *Archive) listVolumes(ctx context.Context, f *findings) {
+	names := firstParts
+	for asked, last := 2, 0; len(names) > 0; {
+		a.listWithin(ctx, firstVolume, a.spansOf(names), f)
+		for _, e := range f.entries {
+			if n, err := strconv.Atoi(strings.TrimPrefix(e.Name, firstVolume+"/")); err == nil || e.Name == firstVolume {
+				last = max(last, n, 1)
+			}
+		}
+		if names = nil; asked < last+2 {
+			for ; asked < min(2*last+1, maxVolumes); asked++ {
+				names = append(names, fmt.Sprint(firstVolume, "/", asked+1))
+			}
+		}
+	}
+}
+
+// linesOf returns the lines of a block that has names as its content, and whether those are sure to be all.
+func (a *Archive) linesOf(ctx context.Context, block string) (lines []string, sure bool) {
+	if !strings.HasPrefix(block, supplementPrefix) {
+		b, err := a.get(ctx, a.chunks, block, client.GetOptions{})
+		if err != nil {
+			return nil, false
+		}
+		b = a.confirm(ctx, block, b, client.GetOptions{})
+		return strings.Split(string(b.Data), "\n"), confirmed(b)
+	}
+	history, err := a.log(ctx, a.chunks, block)
+	sure = err == nil && len(history) > 0 && confirmed(history[0])
+	if len(history) > maxLabelBytes/proof.MaxNameBytes {
+		return nil, false
+	}
+	for _, old := range slices.Backward(history) {
+		b, err := a.get(ctx, a.chunks, block, client.GetOptions{Revision: old.Revision, AnyHolder: true})
+		switch {
+		case err != nil || b.Size > 2*proof.MaxNameBytes:
+			sure = false
+		case string(b.Data) == wholeLine:
+			lines, sure = slices.DeleteFunc(lines, func(line string) bool { return line == gapLine }), confirmed(history[0])
+		case DropsNames(b.Proof):
+			lines = append(lines, gapLine)
+			fallthrough
+		default:
+			lines = append(lines, strings.Split(string(b.Data), "\n")...)
+		}
+	}
+	return lines, sure
 }
 
 func sortedSet(names []string) []string {
@@ -102,220 +245,90 @@ func sortedSet(names []string) []string {
 	return slices.Compact(names)
 }
 
-func (p *part) has(name string) bool {
-	_, found := slices.BinarySearch(p.names, name)
-	return found
-}
-
-// readPart reads a block of the catalogue with read. A floor that is above what a gap has left would refuse it for
-// good, so then it reads again without floors, and says that there is a gap.
-func (a *Archive) readPart(name string, read func(in collection, p *part) error) part {
-	p := part{name: name}
-	err := read(a.blocks, &p)
-	if errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrGap) {
-		err = read(a.chunks, &p)
-		// If this read shows no gap, it may have healed since the first, and a mark of it would stay for good.
-		if answered(err) && !p.gap {
-			again := part{name: name}
-			if err := read(a.blocks, &again); answered(err) {
-				return again.after(err)
-			}
-			p.unconfirmed = true // whatever gap the last read met is new, and may heal too
-		}
-		p.gap = true
-	}
-	return p.after(err)
-}
-
 // answered reports whether a read has found a revision, or that there is none and no gap either.
 func answered(err error) bool {
 	return err == nil || errors.Is(err, client.ErrAbsent) && !errors.Is(err, client.ErrGap)
 }
 
-// after returns p as a read that ended with err leaves it.
-func (p part) after(err error) part {
-	p.names, p.marks = sortedSet(p.names), p.marks.And(client.CaveatOf(err))
-	p.gap = p.gap || errors.Is(err, client.ErrGap) || errors.Is(err, client.ErrDeleted) // its names went, and their folders stayed
-	if err != nil && !errors.Is(err, client.ErrAbsent) {
-		p.refusal, p.unconfirmed = err, true
-	}
-	return p
-}
-
-// note takes the caveats of a block's newest revision.
-func (p *part) note(newest *client.Block) {
-	p.revision, p.gap, p.unconfirmed = newest.Revision, p.gap || newest.Gap, !confirmed(newest)
-	p.marks = newest.Caveat(client.GetOptions{})
-}
-
-func (a *Archive) volume(ctx context.Context, i int, strict bool) part {
-	return a.readPart(volumeName(i), func(in collection, p *part) error {
-		b, err := a.get(ctx, in, p.name, client.GetOptions{Strict: strict})
-		if err == nil {
-			p.note(b)
-			p.take(b.Data)
-			p.closed, p.frail = p.closed || len(b.Data) >= fullVolumeBytes, !b.Kept
-			p.gap = p.gap || endedAGap(b.Proof)
-		}
+// MarkListGap has every list of the folders say that some may have been lost, until [Archive.MendList].
+func (a *Archive) MarkListGap(ctx context.Context) error {
+	return a.persist(ctx, func() error {
+		_, err := a.put(ctx, a.chunks, gapName, []byte(gapLine), client.PutOptions{})
 		return err
 	})
 }
 
-// endedAGap reports whether a revision's condition was judged without lost terms. Its writer may never have learnt that.
-// An order to prune repeats a revision that may have been such a one, and that it may drop.
-func endedAGap(p *proof.Proof) bool {
-	if !p.Proposal.KeepFrom.IsZero() {
-		return p.Charter.Gap != proof.Gap{}
-	}
-	return p.Proposal.Conditional && p.Charter.Gap.Hides(p.Proposal.Parent)
-}
-
-// volumes reads the volumes in turn, of which there is at least one. One with a gap may once have been full,
-// so it is looked beyond, until two in a row have nothing.
-func (a *Archive) volumes(ctx context.Context, strict bool) (volumes []part) {
-	for i, bytes := 0, 0; ; i++ {
-		v := a.volume(ctx, i, strict)
-		more := v.closed || v.gap && (i == 0 || !v.revision.IsZero() || !volumes[i-1].revision.IsZero())
-		if bytes += v.bytes; more && (i+1 == maxVolumes || bytes > maxCatalogueBytes) {
-			more, v.unconfirmed = false, true
+// MendList is the owner's word that every folder which is still wanted has been added again. It ends the gap that lists of the
+// folders report, and that of [client.Client.List] too. It is refused while lost terms are still looked for.
+func (a *Archive) MendList(ctx context.Context) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("mend the list of folders: %w", err)
 		}
-		if volumes = append(volumes, v); !more {
-			return volumes
-		}
-	}
-}
-
-func (a *Archive) supplement(ctx context.Context, i int) part {
-	return a.readPart(supplementName(i), func(in collection, p *part) error {
-		history, err := a.log(ctx, in, p.name)
-		if err != nil || len(history) == 0 {
+	}()
+	if a.caller != nil {
+		if _, err := a.caller.AcceptGaps(ctx); err != nil {
 			return err
 		}
-		found := part{gap: history[0].ListGap} // until a revision says that the list was mended
-		p.entered = make(map[string]proof.Revision)
-		lines, lost := a.supplementLines(ctx, p.name, history[:min(len(history), maxSupplementRevisions)])
-		healed := sync.OnceValue(func() bool { return a.hasLostNoTerms(ctx, p.name) })
-		mended := false // by an earlier revision that no gap hides, so every gap since has healed
-		for i := range slices.Backward(lines) {
-			// After a name, the mark speaks of this block's own gap, which may have been open.
-			// A revision with a condition was moved here, and speaks of a gap in another network.
-			if name, marked := bytes.CutSuffix(lines[i], []byte("\n"+gapLine)); marked && !history[i].Proof.Proposal.Conditional && (mended || healed()) {
-				lines[i] = name
+	}
+	c, err := a.catalogue(ctx, "")
+	if err == nil && c.unread != "" {
+		err = fmt.Errorf("%w: the block %q could not be read; if it is lost for good, delete it, and add again the folders that are then missing", client.ErrRefused, c.unread)
+	} else if err == nil && c.unconfirmed {
+		err = fmt.Errorf("%w: it is unconfirmed", client.ErrRefused)
+	}
+	for i := 0; i < len(c.names) && len(c.marked) > 0 && err == nil; i++ { // so that none depends on a block that is called whole
+		err = a.label(ctx, c.names[i])
+	}
+	for i := 0; i < len(c.deleted) && err == nil; i++ {
+		_, err = a.put(ctx, a.chunks, c.deleted[i], []byte(wholeLine), client.PutOptions{})
+	}
+	for i := 0; i < len(c.marked) && err == nil; i++ {
+		block, content := c.marked[i], wholeLine
+		if !strings.HasPrefix(block, supplementPrefix) { // only its newest revision counts, so that must keep its names
+			lines, sure := a.linesOf(ctx, block)
+			if !sure {
+				return fmt.Errorf("%w: %q could not be read", client.ErrRefused, block)
 			}
-			name, _, _ := bytes.Cut(lines[i], []byte("\n"))
-			p.entered[string(name)] = history[i].Revision
-			if found.take(lines[i]); string(lines[i]) == wholeLine {
-				found.gap, found.unread, mended = false, false, !history[i].Gap
-			}
-			found.gap, found.unread = found.gap || history[i].Gap || DropsNames(history[i].Proof), found.unread || lost[i]
+			content = strings.Join(slices.DeleteFunc(lines, func(line string) bool { return line == gapLine }), "\n")
 		}
-		p.note(history[0])
-		p.names, p.gap = found.names, p.gap || found.gap
-		p.unread = found.unread || len(history) > len(lines)
-		return nil
-	})
-}
-
-// DropsNames reports whether a revision is an order to prune a supplement to the list of folders, which may have taken
-// names off that list. The exception is an order that repeats a mending, for that has entered them all in the volumes.
-func DropsNames(p *proof.Proof) bool {
-	change := &p.Proposal
-	return !change.KeepFrom.IsZero() && strings.HasPrefix(change.Name, supplementPrefix) && change.Content != proof.ContentRoot([]byte(wholeLine))
-}
-
-// hasLostNoTerms reports whether a block's cohort confirms that it has no gap, open or written off.
-// It asks for a revision from before any term, which every gap hides.
-func (a *Archive) hasLostNoTerms(ctx context.Context, name string) bool {
-	_, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: proof.Revision{Seq: 1}})
-	return errors.Is(err, client.ErrAbsent) && !errors.Is(err, client.ErrGap)
-}
-
-// supplementLines fetches the bytes of each revision, and says which could not be had.
-func (a *Archive) supplementLines(ctx context.Context, name string, history []*client.Block) (lines [][]byte, lost []bool) {
-	lines, lost = make([][]byte, len(history)), make([]bool, len(history))
-	reads := newTransfers(ctx)
-	for i, b := range history {
-		if b.Deleted || b.Size > proof.MaxNameBytes+len("\n"+gapLine) {
-			continue
-		}
-		lost[i] = true
-		reads.start(0, func(ctx context.Context) error {
-			if b, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: b.Revision, AnyHolder: true}); err == nil {
-				lines[i], lost[i] = b.Data, false
-			}
-			return nil
-		})
+		_, err = a.put(ctx, a.chunks, block, []byte(content), client.PutOptions{})
 	}
-	reads.Wait()
-	return lines, lost
+	return err
 }
 
-// A catalogue is what one read of all the parts showed.
-type catalogue struct {
-	names                []string // sorted
-	gap, unconfirmed     bool
-	marks                client.Caveat // as in a part
-	volumes, supplements []part
-}
-
-func (a *Archive) catalogue(ctx context.Context) (catalogue, error) {
-	return a.readCatalogue(ctx, false)
-}
-
-// readCatalogue passes over a part that cannot be read, and says so. The exception is a volume that has no gap,
-// since that may be below this client's floor, or a list that would have nothing in it.
-func (a *Archive) readCatalogue(ctx context.Context, strict bool) (c catalogue, err error) {
-	var reads sync.WaitGroup
-	c.supplements = make([]part, supplements)
-	for i := range c.supplements {
-		reads.Go(func() { c.supplements[i] = a.supplement(ctx, i) })
-	}
-	c.volumes = a.volumes(ctx, strict)
-	reads.Wait()
-	for _, p := range slices.Concat(c.volumes, c.supplements) {
-		c.names, c.gap, c.unconfirmed = append(c.names, p.names...), c.gap || p.gap, c.unconfirmed || p.unconfirmed || p.unread
-		c.marks = c.marks.And(p.marks)
-	}
-	c.names = sortedSet(c.names)
-	for _, v := range c.volumes {
-		if !v.gap || len(c.names) == 0 {
-			err = cmp.Or(err, v.refusal)
-		}
-	}
-	return c, cmp.Or(err, context.Cause(ctx))
-}
-
-// Added reports whether a folder was ever added under name. If so, its chunks
-// outlast any deletion or pruning of that block. It says no only if the whole list is confirmed.
+// Added reports whether a folder was ever added under a name.
 func (a *Archive) Added(ctx context.Context, name string) (bool, error) {
 	added, err := a.AddedAmong(ctx, []string{name})
 	return len(added) > 0, err
 }
 
-// AddedAmong returns those of the names under which a folder was ever added. It returns none only if the whole list is confirmed.
+// AddedAmong returns those of the names under which a folder was ever added. It returns none only if that is confirmed.
 func (a *Archive) AddedAmong(ctx context.Context, names []string) ([]string, error) {
-	started := time.Now()
-	for attempt := 1; ; attempt++ {
-		c, err := a.catalogue(ctx)
-		added := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-			_, listed := slices.BinarySearch(c.names, name)
-			return !listed
-		})
-		switch {
-		case len(added) > 0:
-			return added, nil
-		case c.gap && !c.unconfirmed && err == nil:
-			return nil, errListWrittenOff
-		case c.gap && ctx.Err() == nil && a.hasAllThatIsLeft(c):
-			return nil, errors.Join(errListGap, err)
-		case err != nil:
-			return nil, err
-		case !c.unconfirmed:
-			return nil, nil
-		case attempt == attempts || time.Since(started) >= cmp.Or(a.timeout, client.DefaultTimeout) || !a.pause(ctx, attempt):
-			return nil, fmt.Errorf("%w: the list of folders is unconfirmed", client.ErrRefused)
+	var common string
+	if len(names) > 0 {
+		for common = slices.Min(names); !strings.HasPrefix(slices.Max(names), common); {
+			common = common[:len(common)-1]
 		}
 	}
+	c, err := a.catalogue(ctx, common)
+	added := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, listed := slices.BinarySearch(c.names, name)
+		return !listed
+	})
+	switch {
+	case len(added) > 0:
+		return added, nil
+	case err != nil:
+		return nil, err
+	case c.gap && !c.searching && !c.unconfirmed:
+		return nil, errListWrittenOff
+	case c.gap && c.unread == "" && a.hasAllThatIsLeft(ctx, names):
+		return nil, errListGap
+	case c.gap || c.unconfirmed:
+		return nil, fmt.Errorf("%w: the list of folders is unconfirmed", client.ErrRefused)
+	}
+	return nil, nil
 }
 
 var (
@@ -323,10 +336,22 @@ var (
 	errListWrittenOff = fmt.Errorf("%w for good", errListGap)
 )
 
-// hasAllThatIsLeft reports whether nothing but gaps casts doubt on c, and none that may yet heal hides a revision which this client has seen.
-func (a *Archive) hasAllThatIsLeft(c catalogue) bool {
-	return !slices.ContainsFunc(slices.Concat(c.volumes, c.supplements), func(p part) bool {
-		seen, err := a.blocks.Floor(p.name)
-		return p.unread || p.unconfirmed && (!p.gap || err != nil || seen.After(p.revision))
-	})
+// hasAllThatIsLeft reports whether nothing but gaps casts doubt on the list, and none hides a label of the names that this client has seen.
+// A listing does not say which cohort has which caveat, so it asks each by itself.
+func (a *Archive) hasAllThatIsLeft(ctx context.Context, names []string) bool {
+	if slices.ContainsFunc(names, func(name string) bool { return a.hasSeenAny(labelsOf(a.blocks.Collection(), name)) }) {
+		return false
+	}
+	var doubtful atomic.Bool
+	var listings sync.WaitGroup
+	for _, span := range append(shelf.Spans(a.blocks.Collection(), shelf.Labels), a.spansOf(firstParts)...) {
+		listings.Go(func() {
+			var f findings
+			if a.listWithin(ctx, gapName, []proof.Prefix{span}, &f); f.err != nil || f.caveat.Unconfirmed && !f.caveat.Gap {
+				doubtful.Store(true)
+			}
+		})
+	}
+	listings.Wait()
+	return !doubtful.Load()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/wire/shelf"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -30,12 +31,16 @@ const (
 // that all folders in the first format share.
 type Space [8]byte
 
-// newSpace returns the space for a folder that takes a name over from a revision, which is zero
-// if the name is new. It is not random, so that an interrupted upload finds its chunks again.
-func newSpace(name string, after proof.Revision) Space {
-	hash := sha256.Sum256(fmt.Appendf(nil, "lanternpost/space\x00%d.%d\x00%s", after.Term, after.Seq, name))
+// newSpace returns the space for a new folder. It follows from the name, so that an interrupted upload finds its chunks again, and so does a sweep.
+// The number that puts a name on a shelf has no part in it, since an import may change that.
+//
+// Earlier releases derived it otherwise, and enrolled no copies. So a space that follows from a name is one whose users are all on record.
+func newSpace(name string) Space {
+	hash := sha256.Sum256([]byte("lanternpost/space\x00enrolled\x00" + shelf.Stem(name)))
 	return Space(hash[:])
 }
+
+const chunkPrefix = reservedPrefix + "chunk/"
 
 // A ChunkID names a chunk within a collection.
 type ChunkID struct {
@@ -61,9 +66,11 @@ func ParseChunkID(s string) (id ChunkID, err error) {
 	return id, nil
 }
 
-// names returns the blocks that may hold the chunk, in the order in which to try them.
+// Names returns the blocks that may hold the chunk, in the order in which to try them.
+func (id ChunkID) Names() []string { return id.names() }
+
 func (id ChunkID) names() []string {
-	first := reservedPrefix + "chunk/" + id.String()
+	first := chunkPrefix + id.String()
 	names := []string{first}
 	for salt := 1; salt < salts && id.Space != (Space{}); salt++ {
 		names = append(names, fmt.Sprint(first, "/", salt))
@@ -105,14 +112,22 @@ func expand(stored []byte, root, hash proof.Hash) ([]byte, bool) {
 func contentOf(b *client.Block) proof.Hash { return b.Proof.Proposal.Content }
 
 // Chunk returns the plain bytes of a chunk, which must not be changed, having checked them against its hash.
-// It is for callers that follow a folder's index themselves.
+// It is for callers that follow a folder's index themselves. It does not return one that an order hides.
 func (a *Archive) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
+	return a.findChunk(ctx, id, a.inHistory, func(int) {})
+}
+
+// namedChunk is Chunk for one that a manifest names. Whoever may read the manifest may read that, whatever orders it has.
+func (a *Archive) namedChunk(ctx context.Context, id ChunkID) ([]byte, error) {
 	return a.chunk(ctx, id, func(int) {})
 }
 
+// A look seeks a chunk in one block.
+type look func(ctx context.Context, name string, hash proof.Hash, progress func(int)) (*client.Block, []byte, error)
+
 // search makes one attempt at a chunk, under all its names.
-func (a *Archive) search(ctx context.Context, id ChunkID, progress func(bytes int)) ([]byte, error) {
-	inAnyName := func(look func(context.Context, string, proof.Hash, func(int)) (*client.Block, []byte, error)) ([]byte, error) {
+func (a *Archive) search(ctx context.Context, id ChunkID, inHistory look, progress func(bytes int)) ([]byte, error) {
+	inAnyName := func(look look) ([]byte, error) {
 		plain, _, err := hedge(ctx, &a.reads, id.names(), func(ctx context.Context, _ int, name string, alive func()) ([]byte, error) {
 			_, plain, err := look(ctx, name, id.Hash, func(bytes int) { alive(); progress(bytes) })
 			return plain, err
@@ -128,7 +143,7 @@ func (a *Archive) search(ctx context.Context, id ChunkID, progress func(bytes in
 	if !errors.Is(err, client.ErrAbsent) && !(errors.Is(err, client.ErrRefused) && covered.Load()) {
 		return plain, err
 	}
-	plain, older := inAnyName(a.inHistory)
+	plain, older := inAnyName(inHistory)
 	if errors.Is(older, client.ErrAbsent) && errors.Is(older, client.ErrGap) && !errors.Is(err, client.ErrGap) {
 		return nil, fmt.Errorf("%w; %w", err, client.ErrGap)
 	} else if errors.Is(older, client.ErrAbsent) {
@@ -137,10 +152,14 @@ func (a *Archive) search(ctx context.Context, id ChunkID, progress func(bytes in
 	return plain, older
 }
 
-func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int)) (plain []byte, err error) {
+func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int)) ([]byte, error) {
+	return a.findChunk(ctx, id, a.inWholeHistory, progress)
+}
+
+func (a *Archive) findChunk(ctx context.Context, id ChunkID, inHistory look, progress func(bytes int)) (plain []byte, err error) {
 	// Readers share an attempt, and each decides for itself whether to make another.
 	err = a.persist(ctx, func() (err error) {
-		plain, err = a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() ([]byte, error) { return a.search(ctx, id, progress) })
+		plain, err = a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() ([]byte, error) { return a.search(ctx, id, inHistory, progress) })
 		return err
 	})
 	// Not ErrAbsent: the folder is there, and a part of it cannot be had.
@@ -150,8 +169,11 @@ func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int
 	case errors.Is(err, client.ErrGap):
 		return nil, fmt.Errorf("%w: chunk %v is missing; %w", client.ErrRefused, id, client.ErrGap)
 	}
-	return nil, fmt.Errorf("%w: chunk %v is missing", client.ErrRefused, id)
+	return nil, fmt.Errorf("%w: chunk %v %w", client.ErrRefused, id, ErrChunkGone)
 }
+
+// ErrChunkGone reports that the cohorts of all a chunk's names confirm that they lack it. It comes with [client.ErrRefused].
+var ErrChunkGone = errors.New("is missing")
 
 var errOtherRevision = fmt.Errorf("%w: that revision is not the chunk", client.ErrAbsent)
 
@@ -180,12 +202,25 @@ func (a *Archive) inHistory(ctx context.Context, name string, hash proof.Hash, p
 	if err != nil {
 		return nil, nil, err
 	}
+	return a.among(ctx, name, history, hash, progress)
+}
+
+// inWholeHistory is inHistory, with the revisions that are hidden.
+func (a *Archive) inWholeHistory(ctx context.Context, name string, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
+	history, err := a.wholeLog(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	return a.among(ctx, name, history, hash, progress)
+}
+
+func (a *Archive) among(ctx context.Context, name string, history []*client.Block, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
 	failure := client.ErrAbsent
 	if len(history) > 0 && history[0].ListGap {
 		failure = fmt.Errorf("%w; %w", failure, client.ErrGap)
 	}
 	for _, old := range slices.Backward(history) {
-		b, plain, err := a.inRevision(ctx, name, hash, client.GetOptions{Revision: old.Revision, Progress: progress})
+		b, plain, err := a.inRevision(ctx, name, hash, client.GetOptions{Revision: old.Revision, Hidden: true, Progress: progress})
 		switch {
 		case errors.Is(err, client.ErrAbsent):
 		case errors.Is(err, client.ErrRefused) && ctx.Err() == nil:
@@ -209,7 +244,7 @@ func (a *Archive) kept(ctx context.Context, in collection, name string) *client.
 // newestProof returns a block's newest revision without its bytes, or nil if there is any trouble.
 func (a *Archive) newestProof(ctx context.Context, in collection, name string) *client.Block {
 	block, err := a.get(ctx, in, name, client.GetOptions{NoBytes: true})
-	if err == nil && !block.Kept && !block.Fresh {
+	if err == nil && !block.Fresh && !(block.Kept && block.Settled) {
 		// Too few may have been heard, and waiting for them is cheaper than uploading.
 		if strict, err := a.get(ctx, in, name, client.GetOptions{NoBytes: true, Strict: true}); err == nil {
 			return strict
@@ -221,10 +256,15 @@ func (a *Archive) newestProof(ctx context.Context, in collection, name string) *
 	return block
 }
 
-// has reports whether b, which is the newest revision under a name or nil, keeps a chunk. Stored is what we would put there.
+// has reports whether b, which is the newest revision under a name or nil, keeps a chunk. Stored is what we would put there, if we have read it.
 func (a *Archive) has(ctx context.Context, name string, b *client.Block, hash proof.Hash, stored []byte) bool {
-	if b == nil || !b.Kept || contentOf(b) == proof.ContentRoot(stored) {
-		return b != nil && b.Kept
+	if b == nil || !b.Kept || !confirmed(b) { // a newer revision may be the order to erase it
+		return false
+	} else if contentOf(b) == hash || stored != nil && contentOf(b) == proof.ContentRoot(stored) {
+		return true
+	}
+	if stored == nil && a.caller != nil && b.Proof.Proposal.Writer() == a.caller.Key() && a.isOnlyRevision(ctx, name, b.Revision) {
+		return true
 	}
 	// Another version of the compressor may have written it.
 	_, _, err := a.inRevision(ctx, name, hash, client.GetOptions{Revision: b.Revision})
@@ -240,4 +280,11 @@ func (a *Archive) hasAnywhere(ctx context.Context, id ChunkID, stored []byte) bo
 		return false, client.ErrRefused // it is not known to be absent
 	})
 	return found
+}
+
+// isOnlyRevision reports whether a chunk's name has never had another revision. If it is the first name,
+// whoever added a folder with that chunk has then written or read this one, unless its cohort was stalled at the time.
+func (a *Archive) isOnlyRevision(ctx context.Context, name string, r proof.Revision) bool {
+	history, err := a.log(ctx, a.chunks, name)
+	return err == nil && len(history) == 1 && history[0].Fresh && history[0].Revision == r && !history[0].Proof.Proposal.IsOrder()
 }

@@ -16,9 +16,10 @@ type base struct {
 	// Manifest is the newest that could be read. If there is none in the present format, it has only the space in which to begin.
 	Manifest
 	holds   Predecessor     // what the newest revision is
-	counts  Counts          // of that, if it is a folder
+	folder  Manifest        // of that, in either format, if it is a folder
 	parent  proof.Revision  // the newest revision, which may be a tombstone; zero if there is none
 	content proof.Hash      // of that revision
+	newest  *client.Block   // that revision, perhaps without its bytes; nil if its proof was not seen
 	unread  []*client.Block // the name's revisions, if none was read
 	gap     bool            // lost terms may have held a newer revision
 }
@@ -28,7 +29,7 @@ func (b *base) follow(newest *client.Block, why error) {
 	if !newest.Revision.After(b.parent) {
 		return
 	}
-	b.parent, b.content, b.holds, b.counts = newest.Revision, contentOf(newest), Predecessor{}, Counts{}
+	b.parent, b.content, b.newest, b.holds, b.folder = newest.Revision, contentOf(newest), newest, Predecessor{}, Manifest{}
 	if !newest.Deleted {
 		b.holds.Revision = newest.Revision
 	}
@@ -37,12 +38,12 @@ func (b *base) follow(newest *client.Block, why error) {
 	}
 }
 
-// condition holds while b is the newest revision. In a gap any tombstone will do for a free name, since a read may not show which is left.
-func (b *base) condition() client.PutOptions {
+// condition returns the revision that must still be the newest. In a gap any tombstone will do for a free name, since a read may not show which is left.
+func (b *base) condition() proof.Revision {
 	if b.gap && b.holds.Revision.IsZero() {
-		return client.PutOptions{IfAbsent: true, AcrossGap: true}
+		return proof.Revision{}
 	}
-	return client.PutOptions{IfRevision: b.parent, IfAbsent: b.parent.IsZero(), IfUnwritten: true, AcrossGap: b.gap}
+	return b.parent
 }
 
 // readBase reads what a name holds.
@@ -63,14 +64,14 @@ func (a *Archive) readBase(ctx context.Context, name string) (b base, _ error) {
 		}
 		unsure = !confirmed(read)
 	} else if b.unread, _ = a.log(ctx, a.blocks, name); len(b.unread) > 0 { // the newest may be a tombstone, or have lost its bytes
-		b.space = newSpace(name, b.unread[0].Revision)
+		b.space = newSpace(name)
 		if unsure {
 			b.follow(b.unread[0], errUnread)
 		} else if b.unread[0].Deleted { // anything else has come since the read, and is a rival
 			b.follow(b.unread[0], nil)
 		}
 	} else if errors.Is(err, client.ErrAbsent) {
-		b.space = newSpace(name, proof.Revision{})
+		b.space = newSpace(name)
 	} else {
 		return b, err
 	}
@@ -99,9 +100,9 @@ func (b *base) take(name string, read *client.Block) error {
 		return fmt.Errorf("%q: %w; or delete it first", name, err)
 	}
 	b.follow(read, nil)
-	b.Manifest, b.unread, b.holds.IsFolder = Manifest{space: newSpace(name, read.Revision)}, nil, err == nil
+	b.Manifest, b.unread, b.holds.IsFolder = Manifest{space: newSpace(name)}, nil, err == nil
 	if err == nil {
-		b.counts = m.Counts
+		b.folder = m
 	}
 	if err == nil && m.root != nil {
 		b.Manifest = m
@@ -119,7 +120,7 @@ func hasGap(read *client.Block, err error) bool {
 // checkReplacement refuses a tree that would take the place of something that it is unlikely to be a new version of.
 // A base that is only unconfirmed needs no care, since the commit fails unless it is the newest revision.
 func (a *Archive) checkReplacement(ctx context.Context, name string, b base, tree Counts, lone bool) error {
-	old := b.counts
+	old := b.folder.Counts
 	var what string
 	switch {
 	case b.holds.Revision.IsZero():
@@ -176,11 +177,30 @@ func (a *Archive) isWrittenOff(ctx context.Context, name string) bool {
 // it returns that one's revision, and gives m its date. Once an attempt may have taken effect, no later failure says that nothing was written.
 //
 // What a gap in the base hides was saved before the Add began, and so is no rival. A gap that has opened since may hide one, and refuses the write.
-func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base) (saved *client.Block, _ error) {
+//
+// A revision that only repeats the base is no rival. But it may be a sweep's fence, after which chunks are erased that
+// no manifest names. So before it follows one, it calls again, which must see to every chunk anew.
+func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base, again func() error) (saved *client.Block, _ error) {
 	var unknown error
 	var unknownOn proof.Revision // the parent of the first attempt that may have taken effect
+	checked := on.parent
+	upload := func() error {
+		sent := m.encode()
+		if err := again(); err != nil {
+			return unwritten(err)
+		} else if !bytes.Equal(sent, m.encode()) {
+			return errors.New("the tree has changed since it was read, so add it again")
+		}
+		checked = on.parent
+		return nil
+	}
+	var unsecured error
 	err := a.persist(ctx, func() (err error) {
-		saved, err = a.put(ctx, a.blocks, name, m.encode(), on.condition())
+		saved, err = a.Commit(ctx, Commit{Name: name, Data: m.encode(), Base: on.condition(), Gap: on.gap, Uploaded: checked == on.parent, upload: upload})
+		if errors.As(err, new(lacking)) {
+			unsecured = err
+			return nil
+		}
 		if errors.Is(err, client.ErrUnknown) {
 			if unknown == nil {
 				unknownOn = on.parent
@@ -191,6 +211,12 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base)
 			return err
 		}
 		newest, unread := a.get(ctx, a.blocks, name, client.GetOptions{})
+		if errors.Is(unread, client.ErrDeleted) && on.holds.Revision.IsZero() {
+			if log, _ := a.log(ctx, a.blocks, name); onlySweptSince(log, on.parent) {
+				on.follow(log[0], nil)
+				return fmt.Errorf("%w: revision %v came first", client.ErrRefused, on.parent)
+			}
+		}
 		if unread != nil {
 			return errNotNewest(name, on.parent, err)
 		}
@@ -212,8 +238,28 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base)
 	})
 	if err != nil {
 		return nil, cmp.Or(unknown, err)
+	} else if unsecured != nil {
+		return nil, unsecured
 	}
 	return saved, nil
+}
+
+// onlySweptSince reports whether a log has revisions after a free name's parent, and each is an order that only repeats a tombstone,
+// as a sweep's are. A rival that was put and deleted leaves a revision of another kind, or a break in the chain once that is erased.
+func onlySweptSince(log []*client.Block, parent proof.Revision) bool {
+	if len(log) == 0 || !log[0].Revision.After(parent) {
+		return false
+	}
+	next := log[0].Revision
+	for _, b := range log {
+		if change := &b.Proof.Proposal; b.Revision == next && next.After(parent) {
+			if !b.Deleted || !change.IsOrder() || !change.Conditional {
+				return false
+			}
+			next = change.Parent
+		}
+	}
+	return next == parent
 }
 
 func errRival(name string, parent proof.Revision, conflict error) error {
@@ -240,4 +286,13 @@ func (m *Manifest) adopt(data []byte) bool {
 	}
 	m.Date = other.Date
 	return true
+}
+
+// keeps reports whether enough members hold a revision for every reader to find it. A write that was cut short can be in a log too.
+func (a *Archive) keeps(ctx context.Context, name string, revision proof.Revision) bool {
+	if newest := a.kept(ctx, a.chunks, name); newest != nil && newest.Revision == revision {
+		return true
+	}
+	b, err := a.get(ctx, a.chunks, name, client.GetOptions{Revision: revision, NoBytes: true})
+	return !revision.IsZero() && err == nil && b.Kept
 }

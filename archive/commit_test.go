@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -20,6 +19,9 @@ func treeOf(t *testing.T, files ...string) string {
 	}
 	return dir
 }
+
+// version returns one of several trees that have a file in common, so that each may follow any other.
+func version(t *testing.T, file string) string { return treeOf(t, "common", file) }
 
 func expectNewestHas(t *testing.T, m *memory, path string) {
 	t.Helper()
@@ -68,11 +70,11 @@ func TestARivalDuringAnAddIsAConflictAndStays(t *testing.T) {
 			a, m := newArchive()
 			other := &Archive{blocks: m, chunks: m}
 			if earlier > 0 {
-				add(t, a, treeOf(t, "old"), "tree")
+				add(t, a, version(t, "old"), "tree")
 			}
 			rival := sync.OnceFunc(func() {
-				add(t, other, treeOf(t, "their draft"), "tree")
-				add(t, other, treeOf(t, "theirs"), "tree")
+				add(t, other, version(t, "their draft"), "tree")
+				add(t, other, version(t, "theirs"), "tree")
 			})
 			o := AddOptions{Added: func(Entry) { rival() }}
 			switch when {
@@ -81,11 +83,11 @@ func TestARivalDuringAnAddIsAConflictAndStays(t *testing.T) {
 			case "just before the write in a gap":
 				a.blocks, o.Added = inGap{m, earlier, rival}, nil
 			}
-			if _, err := a.Add(t.Context(), treeOf(t, "ours"), "tree", o); !errors.Is(err, client.ErrConflict) || len(m.revisions["tree"]) != earlier+2 {
+			if _, err := a.Add(t.Context(), version(t, "ours"), "tree", o); !errors.Is(err, client.ErrConflict) || len(m.revisions["tree"]) != earlier+2 {
 				t.Errorf("two rivals %s, after %d revisions, give %v and leave %d", when, earlier, err, len(m.revisions["tree"]))
 			}
 			expectNewestHas(t, m, "theirs")
-			add(t, a, treeOf(t, "ours"), "tree")
+			add(t, a, version(t, "ours"), "tree")
 			expectNewestHas(t, m, "ours")
 		}
 	}
@@ -93,18 +95,18 @@ func TestARivalDuringAnAddIsAConflictAndStays(t *testing.T) {
 
 func TestAGapThatOpensDuringAnAddHidesNoRival(t *testing.T) {
 	a, m := newArchive()
-	add(t, a, treeOf(t, "old"), "tree")
+	add(t, a, version(t, "old"), "tree")
 	a.blocks = inGap{m, 0, nil}
 	hiddenRival := func(Entry) {
-		add(t, &Archive{blocks: m, chunks: m}, treeOf(t, "theirs"), "tree")
+		add(t, &Archive{blocks: m, chunks: m}, version(t, "theirs"), "tree")
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.revisions["tree"] = nil
 	}
-	if _, err := a.Add(t.Context(), treeOf(t, "ours"), "tree", AddOptions{Added: hiddenRival}); !errors.Is(err, client.ErrRefused) || len(m.revisions["tree"]) > 0 {
+	if _, err := a.Add(t.Context(), version(t, "ours"), "tree", AddOptions{Added: hiddenRival}); !errors.Is(err, client.ErrRefused) || len(m.revisions["tree"]) > 0 {
 		t.Errorf("the second add from one revision gives %v", err)
 	}
-	add(t, a, treeOf(t, "ours"), "tree")
+	add(t, a, version(t, "ours"), "tree")
 }
 
 func TestWhatAGapHidesIsNotReplacedUnasked(t *testing.T) {
@@ -150,7 +152,7 @@ func TestWhatAGapHidesIsNotReplacedUnasked(t *testing.T) {
 		a.chunks = a.blocks
 		var err error
 		if c.path == "" {
-			_, _, err = a.PutBlock(t.Context(), "tree", func() (*client.Block, error) { return m.save("tree", "another", 2) })
+			err = m.putGuarded(t, a, "tree", "another", 2)
 		} else {
 			_, err = a.Add(t.Context(), c.path, "tree", AddOptions{})
 		}
@@ -166,14 +168,14 @@ func TestWhatAGapHidesIsNotReplacedUnasked(t *testing.T) {
 
 func TestNoRivalIsBlamedForARevisionThatIsLostDuringAnAdd(t *testing.T) {
 	a, m := newArchive()
-	add(t, a, treeOf(t, "oldest"), "tree")
-	add(t, a, treeOf(t, "old"), "tree")
+	add(t, a, version(t, "oldest"), "tree")
+	add(t, a, version(t, "old"), "tree")
 	lose := func(Entry) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.revisions["tree"] = m.revisions["tree"][len(m.revisions["tree"])-1:]
 	}
-	_, err := a.Add(t.Context(), treeOf(t, "new"), "tree", AddOptions{Added: lose})
+	_, err := a.Add(t.Context(), version(t, "new"), "tree", AddOptions{Added: lose})
 	if !errors.Is(err, client.ErrConflict) || strings.Contains(err.Error(), "another writer") {
 		t.Error(err)
 	}
@@ -181,14 +183,14 @@ func TestNoRivalIsBlamedForARevisionThatIsLostDuringAnAdd(t *testing.T) {
 
 func TestTheSameTreeOrAPruneIsNoRival(t *testing.T) {
 	a, m := newArchive()
-	old, _ := add(t, a, treeOf(t, "old"), "tree")
-	dir := treeOf(t, "new")
+	old, _ := add(t, a, version(t, "old"), "tree")
+	dir := version(t, "new")
 	prune := func(Entry) { m.Put(t.Context(), "tree", old.Block.Data, client.PutOptions{}) }
 	_, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: prune})
 	check(t, err)
 	expectNewestHas(t, m, "new")
 
-	dir = treeOf(t, "newer")
+	dir = version(t, "newer")
 	var theirs *Folder
 	ours, err := a.Add(t.Context(), dir, "tree", AddOptions{Added: func(Entry) { theirs, _ = add(t, a, dir, "tree") }})
 	if check(t, err); ours.Block.Revision != theirs.Block.Revision || ours.Date != theirs.Date {
@@ -205,7 +207,7 @@ func TestAnAddWhoseFirstAttemptWasSavedIsNotItsOwnRival(t *testing.T) {
 		}
 		return err
 	}}
-	if add(t, a, treeOf(t, "ours"), "tree"); len(m.revisions["tree"]) != 1 {
+	if add(t, a, version(t, "ours"), "tree"); len(m.revisions["tree"]) != 1 {
 		t.Errorf("it has %d revisions", len(m.revisions["tree"]))
 	}
 }
@@ -257,14 +259,14 @@ func TestWhatWouldHideAFolderOrABlockIsRefused(t *testing.T) {
 func TestABlockThatAnAddHasNotSeenIsNotReplaced(t *testing.T) {
 	for _, missed := range []int32{0, 1, 2, 3, 4, 100} {
 		a, m := newArchive()
-		add(t, a, treeOf(t, "old"), "tree")
+		add(t, a, version(t, "old"), "tree")
 		o := AddOptions{Added: func(Entry) { m.save("tree", "a block", 1) }}
 		if missed > 0 {
 			o.Added(Entry{})
 			o.Added = nil
 			hesitate(a, m, "tree", missed)
 		}
-		if _, err := a.Add(t.Context(), treeOf(t, "new"), "tree", o); err == nil || string(m.revisions["tree"][0].Data) != "a block" {
+		if _, err := a.Add(t.Context(), version(t, "new"), "tree", o); err == nil || string(m.revisions["tree"][0].Data) != "a block" {
 			t.Errorf("a block that %d reads have missed gives %v", missed, err)
 		}
 	}
@@ -296,7 +298,7 @@ func TestABlockIsStillPutWhereItsNameCannotBeReadPlainly(t *testing.T) {
 		m.save("tree", "a block", 1)
 		a.chunks = reads(m)
 		a.blocks = troubled{collection: m, get: func(name string) error { return map[string]error{"tree": client.ErrRefused}[name] }} // as below a floor
-		if _, _, err := a.PutBlock(t.Context(), "tree", func() (*client.Block, error) { return m.save("tree", "another", 2) }); err != nil {
+		if err := m.putGuarded(t, a, "tree", "another", 2); err != nil {
 			t.Errorf("with %s it gives %v", state, err)
 		}
 	}
@@ -315,7 +317,7 @@ func TestAWriteThatCannotFindOutWhatItReplacesIsRefused(t *testing.T) {
 			return nil
 		}}
 		a.chunks = a.blocks
-		_, _, putErr := a.PutBlock(t.Context(), "tree", func() (*client.Block, error) { return m.save("tree", "another", 2) })
+		putErr := m.putGuarded(t, a, "tree", "another", 2)
 		_, addErr := a.Add(t.Context(), treeOf(t, "a", "b"), "tree", AddOptions{})
 		for write, err := range map[string]error{"put": putErr, "add": addErr} {
 			if !errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrBadInput) || len(m.revisions["tree"]) > 1 {
@@ -335,14 +337,26 @@ func (c loneMember) Get(ctx context.Context, name string, o client.GetOptions) (
 	return c.hasty.Get(ctx, name, o)
 }
 
+// putGuarded is a put whose members cannot rule out a folder.
+func (m *memory) putGuarded(t *testing.T, a *Archive, name, data string, id byte) error {
+	guard, err := a.Guard(t.Context(), name)
+	if err == nil {
+		_, err = guard(client.Obstacle{})
+	}
+	if err == nil {
+		_, err = m.save(name, data, id)
+	}
+	return err
+}
+
 func TestABlockIsNotPutOverAFolder(t *testing.T) {
 	a, m := newArchive()
 	put := func(name string) error {
-		_, _, err := a.PutBlock(t.Context(), name, func() (*client.Block, error) { return m.save(name, "a block", 1) })
+		err := m.putGuarded(t, a, name, "a block", 1)
 		return err
 	}
 	check(t, errors.Join(put("block"), put("block")))
-	if err := put(catalogueName); !errors.Is(err, ErrWouldReplace) {
+	if err := put(labelsOf(m.Collection(), "tree")[0]); !errors.Is(err, ErrWouldReplace) {
 		t.Errorf("a block over the list of folders gives %v", err)
 	}
 	check(t, put("tree"))
@@ -365,16 +379,19 @@ func TestABlockIsNotPutOverAFolder(t *testing.T) {
 	}
 }
 
-func TestAFolderThatIsAddedDuringAPutIsNotReplaced(t *testing.T) {
-	if knownbug.Open(t, "archive-310", "the block has replaced the folder") {
-		return
-	}
-	a, m := newArchive()
-	_, _, err := a.PutBlock(t.Context(), "tree", func() (*client.Block, error) {
-		add(t, a, treeOf(t, "page"), "tree")
-		return m.save("tree", "a block", 1)
-	})
-	if string(m.revisions["tree"][0].Data) == "a block" {
-		t.Errorf("the block has replaced the folder, and the put gives %v", err)
+func TestAGuardPassesAnUnsavedRevisionOnlyIfItCanBeNoFolder(t *testing.T) {
+	a, _ := newArchive()
+	add(t, a, treeOf(t, "page"), "tree")
+	unsaved := proof.Revision{Term: 9, Seq: 9}
+	for _, c := range []struct {
+		name     string
+		manifest bool
+		want     error
+	}{{"new", true, ErrWouldReplace}, {"tree", false, ErrWouldReplace}, {"new", false, nil}} {
+		guard, err := a.Guard(t.Context(), c.name)
+		check(t, err)
+		if checked, err := guard(client.Obstacle{Revision: unsaved, Manifest: c.manifest}); !errors.Is(err, c.want) || err == nil && checked != unsaved {
+			t.Errorf("%+v gives %v, %v", c, checked, err)
+		}
 	}
 }

@@ -195,7 +195,7 @@ func TestAChunkNeverExpandsBeyondABlock(t *testing.T) {
 	}
 }
 
-func TestFoldersShareNoChunksAndADeletedOneIsNotReused(t *testing.T) {
+func TestFoldersShareNoChunksAndANameAlwaysLeadsToItsSpace(t *testing.T) {
 	a, m := newArchive()
 	dir := t.TempDir()
 	write(t, dir+"/file", []byte("same"))
@@ -205,7 +205,7 @@ func TestFoldersShareNoChunksAndADeletedOneIsNotReused(t *testing.T) {
 	check(t, err)
 	again, err := a.Add(t.Context(), dir, "one", AddOptions{Replace: true})
 	check(t, err)
-	if one.space == two.space || one.space == again.space {
+	if one.space == two.space || one.space != again.space {
 		t.Errorf("the spaces are %x, %x and %x", one.space, two.space, again.space)
 	}
 }

@@ -13,6 +13,11 @@ import (
 const (
 	minChunkBytes = 384 << 10
 	cutBits       = 17 // a cut comes 128 KiB after the minimum, on average
+
+	// An object's chunks begin with this much more, since a third of what a chunk costs to write does not depend on its size.
+	objectLeadBytes = 384 << 10
+	// objectChunksAhead is about as many bytes as chunksAhead.
+	objectChunksAhead = 10
 )
 
 // gear gives each byte a fixed random value.

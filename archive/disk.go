@@ -3,12 +3,14 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"lanternpost.org/lanternpost/client"
@@ -22,15 +24,25 @@ type diskTree struct {
 	exclude exclusions
 	// If the tree is a lone file, lone is its name in root, and alias the name that it is stored under.
 	lone, alias string
+	own         *Entry // the top's permissions and time, unless it is a lone file
+	skipsDrafts bool   // it leaves out what a restore has left, which earlier releases stored
 
 	// These are filled by measure.
 	unkept unkeptFinder
-	mounts []string // the stored paths of the folders that are mount points; that of the top is empty
+	roll   rollCall
+	drafts map[string]string // by their stems
 
-	unopened []string // the mounts that the upload has yet to open
+	bereft []string // the paths to remove that have lost files, as checkEmptied finds
+
+	metDraft func(path string) // if set, it is told of each draft, that a walk leaves out
 }
 
-func openTree(at string, exclude []string) (*diskTree, error) {
+func openTree(at string) (*diskTree, error) { return openTreeWithout(at, nil, nil) }
+
+// onDisk returns where a stored path is, in a tree that is no lone file.
+func (t *diskTree) onDisk(at string) string { return filepath.Join(t.root.Name(), at) }
+
+func openTreeWithout(at string, exclude, ignore []string) (*diskTree, error) {
 	t := new(diskTree)
 	info, err := os.Stat(at) // first, for EvalSymlinks would take an empty path for the working folder
 	if err != nil {
@@ -44,9 +56,11 @@ func openTree(at string, exclude []string) (*diskTree, error) {
 		dir, t.lone, t.alias = filepath.Dir(dir), filepath.Base(dir), filepath.Base(at)
 	} else if !info.IsDir() {
 		return nil, fmt.Errorf("%w: %s is neither a file nor a folder", client.ErrBadInput, at)
+	} else {
+		t.own = &Entry{Kind: Dir, Perm: info.Mode().Perm(), Modified: info.ModTime()}
 	}
-	if len(exclude) > 0 {
-		if t.top, t.exclude, err = readPatterns(exclude, at, dir); err != nil {
+	if len(exclude)+len(ignore) > 0 {
+		if t.top, t.exclude, err = readPatterns(exclude, ignore, at, dir); err != nil {
 			return nil, err
 		}
 	}
@@ -55,7 +69,7 @@ func openTree(at string, exclude []string) (*diskTree, error) {
 }
 
 // readPatterns reads the patterns for a tree that was given as at, and is in dir. It also returns dir as an absolute path.
-func readPatterns(patterns []string, at, dir string) (top string, _ exclusions, err error) {
+func readPatterns(exclude, ignore []string, at, dir string) (top string, _ exclusions, err error) {
 	p := patternReader{top: dir}
 	if p.working, err = syscall.Getwd(); err != nil { // os.Getwd may give the way by which the shell came here
 		return "", nil, fmt.Errorf("find the working folder, in which a pattern may begin: %w", err)
@@ -67,8 +81,12 @@ func readPatterns(patterns []string, at, dir string) (top string, _ exclusions, 
 	if p.topInfo, err = os.Stat(dir); err != nil {
 		return "", nil, err
 	}
-	list, err := p.read(patterns)
-	return p.top, list, err
+	list, err := p.read(exclude)
+	optional, bad := p.read(ignore)
+	for _, x := range optional {
+		x.optional = true
+	}
+	return p.top, append(list, optional...), cmp.Or(err, bad)
 }
 
 // excludes reports whether what is to be stored at a path is left out. It is at another path below the top only if it is a lone file.
@@ -89,7 +107,9 @@ func (t *diskTree) walk(visit diskVisitor) error {
 	}
 	info, err := t.root.Lstat(t.lone)
 	if err != nil {
-		return err
+		return within(t.root, err)
+	} else if t.skipsDrafts && isDraft(t.lone, info) {
+		return fmt.Errorf("%w: %s is what an unfinished restore has left of another file", client.ErrBadInput, t.lone)
 	} else if out, err := t.excludes(t.alias, t.lone, info); out || err != nil {
 		return err
 	}
@@ -97,16 +117,13 @@ func (t *diskTree) walk(visit diskVisitor) error {
 }
 
 func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
-	if err := t.checkStillMounted(dir); err != nil { // it is open by now, and so stays on its disk
-		return err
-	}
 	f, err := in.Open(".")
 	if err != nil {
 		return within(in, err)
 	}
 	names, err := f.Readdirnames(0)
 	if f.Close(); err != nil {
-		return err
+		return within(in, err)
 	}
 	slices.Sort(names)
 	var subfolders []string
@@ -119,6 +136,11 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 			continue
 		} else if len(at) > maxPathBytes {
 			return fmt.Errorf("%w: the path %q is longer than %d bytes", client.ErrBadInput, at, maxPathBytes)
+		} else if t.skipsDrafts && isDraft(name, info) {
+			if t.noteDraft(at); t.metDraft != nil {
+				t.metDraft(t.onDisk(at))
+			}
+			continue
 		} else if unseen != nil {
 			return within(in, unseen)
 		}
@@ -142,30 +164,42 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 	return nil
 }
 
-// within says in which folder an error arose, since it names only the file.
-func within(in *os.Root, err error) error { return fmt.Errorf("in %s: %w", in.Name(), err) }
+// within says in which folder an error arose, since it names only the file. That something has vanished is no fault of the caller's.
+func within(in *os.Root, err error) error {
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)) {
+		at := failed.Path
+		if !filepath.IsAbs(at) && !strings.HasPrefix(at, in.Name()+"/") {
+			at = filepath.Join(in.Name(), at)
+		}
+		return errVanished(filepath.Clean(at))
+	}
+	return fmt.Errorf("in %s: %w", in.Name(), err)
+}
+
+func errVanished(what string) error {
+	return fmt.Errorf("%s vanished while the tree was being read, so no revision was saved; wait until the tree is still, or exclude it", what)
+}
 
 // measure counts what is in the tree. It refuses bad input, such as a tree that has a home in it or a pattern that
 // has two meanings, so that nothing of it is uploaded. So it fails if it cannot see the whole tree.
-func (t *diskTree) measure(ctx context.Context) (total Counts, err error) {
+// A file that has its stamp has passed those checks, and is not opened.
+func (t *diskTree) measure(ctx context.Context, known *stamps) (total Counts, err error) {
 	mapped := new(mappings)
 	defer mapped.close()
-	if t.lone == "" && isMountPoint(t.onDisk("")) {
-		t.mounts = append(t.mounts, "")
-	}
 	var unwatched error // it may pass, so bad input further on comes before it
 	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) error {
 		t.unkept.look(in.Name()+"/"+info.Name(), info, at)
 		if info.IsDir() || info.Mode().Type() == fs.ModeSymlink {
 			total.FoldersAndLinks++
 		}
-		if info.IsDir() && isMountPoint(t.onDisk(at)) {
-			t.mounts = append(t.mounts, at)
-		}
 		if !info.Mode().IsRegular() {
 			return nil
 		}
+		t.roll.enter(at)
 		total.add(Entry{Size: info.Size()}, 1)
+		if known.file(at, info) != nil {
+			return cmp.Or(refuseSecret(info.Name(), at, nil), context.Cause(ctx))
+		}
 		file, _, err := openToAdd(in, info.Name(), at)
 		if err != nil {
 			return err
@@ -214,11 +248,18 @@ func refuseSecret(name, at string, head []byte) error {
 func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) error {
 	mapped := new(mappings)
 	defer mapped.close()
-	return t.walkEveryDisk(func(in *os.Root, info fs.FileInfo, at string) (err error) {
+	t.roll.next = 0
+	err := t.walk(func(in *os.Root, info fs.FileInfo, at string) (err error) {
 		e := Entry{Path: at, Perm: info.Mode().Perm(), Modified: info.ModTime()}
 		switch info.Mode().Type() {
 		case 0:
-			err = copyFile(ctx, w, in, info.Name(), &e, mapped)
+			t.roll.call(at)
+			if stamp := w.stamps.file(at, info); stamp != nil {
+				e.Size = info.Size()
+				err = w.addStamped(&e, stamp)
+			} else {
+				err = copyFile(ctx, w, in, info.Name(), &e, mapped)
+			}
 		case fs.ModeDir:
 			e.Kind = Dir
 			err = w.add(&e, nil)
@@ -242,6 +283,7 @@ func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) erro
 		}
 		return context.Cause(ctx)
 	})
+	return cmp.Or(err, t.roll.end(t.root.Name()))
 }
 
 // openFile opens a plain file. It neither waits for a pipe nor follows a link that has been swapped in since the file was looked at.
@@ -273,5 +315,9 @@ func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *E
 	if err := w.add(e, file); err != nil {
 		return err
 	}
-	return confirmContent(ctx, file, e, mapped)
+	stampable, err := confirmContent(ctx, file, e, mapped)
+	if stampable {
+		w.stamps.note(stamp{Key: sortKey(e.Path), SHA256: e.SHA256, Chunks: w.cut}, stateOf(before))
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"lanternpost.org/lanternpost/internal/base/system"
 )
 
 // A draft is a file or link that a restore makes under a name of its own, and renames once it is whole.
@@ -26,11 +27,27 @@ var draftPattern = regexp.MustCompile(`^\.lanternpost-[0-9a-f]{24}é?$`)
 // linkDraftLife is far longer than the moment for which a living restore has the draft of a link.
 const linkDraftLife = time.Minute
 
-// draftName returns a new name beside name. It is random, so no other restore and no stored file has it.
+// draftStemBytes is the length of the part of a draft's last name that says which file it is for.
+const draftStemBytes = len(".lanternpost-") + 8
+
+// draftStem returns what the paths of all drafts of a file begin with.
+func draftStem(name string) string {
+	return path.Join(path.Dir(name), fmt.Sprintf(".lanternpost-%.4x", sha256.Sum256([]byte(path.Base(name)))))
+}
+
+// draftName returns a new name beside name. Its end is random, so no other restore and no stored file has it.
 func draftName(name string) string {
-	var random [12]byte
+	var random [8]byte
 	rand.Read(random[:])
-	return path.Join(path.Dir(name), fmt.Sprintf(".lanternpost-%x", random))
+	return fmt.Sprintf("%s%x", draftStem(name), random)
+}
+
+// outputDraftPattern matches the drafts of the commands that write one file, such as get and cat.
+var outputDraftPattern = regexp.MustCompile(`^\.lanternpost-[A-Z2-7]{26}$`)
+
+// isDraft reports whether a name on the disk is a part of some other file. Its info is nil if it has been renamed meanwhile.
+func isDraft(name string, info fs.FileInfo) bool {
+	return (info == nil || !info.IsDir()) && (draftPattern.MatchString(name) || outputDraftPattern.MatchString(name))
 }
 
 // newDraft makes an empty draft beside name, which stays locked until it is closed.
@@ -40,7 +57,7 @@ func newDraft(root *os.Root, name string) (file *os.File, draft string, err erro
 		if file, err = root.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 			return nil, "", err
 		}
-		busy := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == syscall.EWOULDBLOCK
+		busy := system.TryLock(file.Fd()) == system.ErrHeld
 		if _, err := root.Lstat(draft); !busy && !errors.Is(err, fs.ErrNotExist) {
 			return file, draft, nil
 		}
@@ -121,7 +138,7 @@ func removeIfAbandoned(root *os.Root, draft string) {
 			return
 		}
 		defer file.Close()
-		if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		if system.TryLock(file.Fd()) == nil {
 			root.Remove(draft)
 		}
 	}
@@ -140,42 +157,25 @@ func syncDir(dir *os.File) error {
 }
 
 // makeTarget durably makes a folder, and any that are missing above it.
-func makeTarget(dir string) error {
+func makeTarget(dir string, perm fs.FileMode) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || dir == "" || dir == "." {
 		return err
 	}
 	above, _ := filepath.Split(strings.TrimRight(dir, "/")) // not cleaned, since ".." may follow a link
-	above = cmp.Or(above, ".")
-	if err := makeTarget(above); err != nil {
+	if above = cmp.Or(above, "."); above == dir {           // a drive that is not there
+		return &fs.PathError{Op: "open", Path: dir, Err: fs.ErrNotExist}
+	}
+	if err := makeTarget(above, fs.ModePerm); err != nil {
 		return err
 	}
-	if err := os.Mkdir(dir, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := os.Mkdir(dir, perm); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	parent, err := os.Open(above)
 	if errors.Is(err, fs.ErrPermission) {
-		syscall.Sync() // a folder that cannot be read cannot be synced by itself
-		return nil
+		return system.SyncAll()
 	} else if err != nil {
 		return err
 	}
 	return syncDir(parent)
-}
-
-// setTime sets the time of a file, a folder, or a link itself, unless it is zero or beyond this system's range.
-// [os.Root.Chtimes] would follow a link, and turns a time after 2262 into another.
-func setTime(root *os.Root, name string, t time.Time) error {
-	spec, outOfRange := unix.TimeToTimespec(t)
-	if t.IsZero() || outOfRange != nil {
-		return nil
-	}
-	dir, err := root.Open(path.Dir(name))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if err := unix.UtimesNanoAt(int(dir.Fd()), path.Base(name), []unix.Timespec{spec, spec}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return &fs.PathError{Op: "set the time of", Path: name, Err: err}
-	}
-	return nil
 }

@@ -47,6 +47,9 @@ type Entry struct {
 	content blob
 	offset  int64
 	packed  bool
+
+	inline     string // all its bytes, if it stands for an object that has them in its own block
+	undigested bool   // it stands for an object, whose parts may have come in any order
 }
 
 // A Digest is a SHA-256 hash.
@@ -58,11 +61,7 @@ func (d Digest) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 func (e *Entry) Code(c *codec.Coder) {
 	codePath(c, &e.Path)
 	e.codeMode(c)
-	seconds, nanoseconds := uint64(e.Modified.Unix()), e.Modified.Nanosecond()
-	codec.Uint(c, &seconds)
-	codec.Uint(c, &nanoseconds)
-	c.Require(nanoseconds < 1e9, "over a second of nanoseconds")
-	e.Modified = time.Unix(int64(seconds), int64(nanoseconds))
+	e.codeTime(c)
 	switch e.Kind {
 	case Link:
 		c.String(&e.Target, maxPathBytes)
@@ -82,8 +81,20 @@ func (e *Entry) Code(c *codec.Coder) {
 func (e *Entry) codeMode(c *codec.Coder) {
 	codec.Uint(c, &e.Kind)
 	c.Require(e.Kind <= Link, "unknown kind of entry")
+	e.codePerm(c)
+}
+
+func (e *Entry) codePerm(c *codec.Coder) {
 	codec.Uint(c, &e.Perm)
 	c.Require(e.Perm <= fs.ModePerm, "more than permissions in a mode")
+}
+
+func (e *Entry) codeTime(c *codec.Coder) {
+	seconds, nanoseconds := uint64(e.Modified.Unix()), e.Modified.Nanosecond()
+	codec.Uint(c, &seconds)
+	codec.Uint(c, &nanoseconds)
+	c.Require(nanoseconds < 1e9, "over a second of nanoseconds")
+	e.Modified = time.Unix(int64(seconds), int64(nanoseconds))
 }
 
 func codePath(c *codec.Coder, p *string) {
@@ -112,7 +123,7 @@ func (e Entry) Tag() string {
 func parent(path string) string { return path[:max(strings.LastIndexByte(path, '/'), 0)] }
 
 // hasDigest reports whether e is in a format that keeps a file's SHA-256.
-func (e Entry) hasDigest() bool { return e.packed || e.content.Space != Space{} }
+func (e Entry) hasDigest() bool { return e.packed || e.content.Space != Space{} && !e.undigested }
 
 func (e Entry) errDigest() error {
 	return fmt.Errorf("%w: %w: %q does not have its SHA-256", ErrFormat, proof.ErrContent, e.Path)
@@ -122,6 +133,10 @@ func (e Entry) errDigest() error {
 // its SHA-256. Any other is checked if all of it is read, before its last bytes are yielded.
 func (s source) file(e Entry, from, to int64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
+		if e.inline != "" {
+			yield([]byte(e.inline[from:max(from, to)]), nil)
+			return
+		}
 		start, end := from, to
 		if e.packed && from < to {
 			start, end = 0, e.Size
@@ -149,23 +164,32 @@ func (s source) matches(e Entry, file fs.File) (bool, error) {
 	if info, err := file.Stat(); err != nil || info.Size() != e.Size {
 		return false, err
 	}
-	hash, buf := sha256.New(), make([]byte, max(min(e.Size, proof.MaxBlockBytes), 1))
+	hash := sha256.New()
 	if e.packed {
-		_, err := io.CopyBuffer(hash, io.LimitReader(file, e.Size), buf)
+		_, err := io.CopyBuffer(hash, io.LimitReader(file, e.Size), make([]byte, max(min(e.Size, proof.MaxBlockBytes), 1)))
 		return Digest(hash.Sum(nil)) == e.SHA256, err
-	}
-	l := lists{source: s}
-	for leaf, err := range l.leaves(e.content, 0, e.Size) {
-		if err == nil {
-			_, err = io.ReadFull(file, buf[:leaf.size])
-		}
-		if err != nil || proof.ContentRoot(buf[:leaf.size]) != leaf.Hash {
-			return false, err
-		}
-		hash.Write(buf[:leaf.size])
+	} else if right, err := s.matching(e, file, hash); err != nil || right < e.Size {
+		return false, err
 	}
 	if e.hasDigest() && Digest(hash.Sum(nil)) != e.SHA256 {
 		return false, e.errDigest()
 	}
 	return true, nil
+}
+
+// matching reads a file for as long as it has the chunks of e, which is not packed. It copies those, and returns their length.
+func (s source) matching(e Entry, file io.Reader, to io.Writer) (right int64, _ error) {
+	l, buf := lists{source: s}, make([]byte, min(e.Size, proof.MaxBlockBytes))
+	for leaf, err := range l.leaves(e.content, 0, e.Size) {
+		if err == nil {
+			_, err = io.ReadFull(file, buf[:leaf.size])
+		}
+		if err != nil || proof.ContentRoot(buf[:leaf.size]) != leaf.Hash {
+			return right, err
+		} else if _, err := to.Write(buf[:leaf.size]); err != nil {
+			return right, err
+		}
+		right += leaf.size
+	}
+	return right, nil
 }

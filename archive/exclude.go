@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"lanternpost.org/lanternpost/client"
 )
@@ -17,12 +18,11 @@ type exclusion struct {
 	text     string
 	readings []reading // at most maxReadings, with git's first
 	doubts   []reading // what rsync would leave out and git would not; to meet any of that is a refusal
-	slips    []reading // what may have been meant, if the readings match nothing
+	optional bool      // it may match nothing
 	invalid  error     // why the text is no glob, if it is not; it may still be a name
 
 	agreeing uint64 // a bit for each reading that has matched all that any has
 	first    string // the first path that was left out, if there is one
-	slip     string // the first that only a slip has matched
 }
 
 const (
@@ -67,28 +67,33 @@ func (list exclusions) leaveOut(s subject) (out bool, _ error) {
 			return false, fmt.Errorf("%w: the pattern %q leaves out %q for rsync but not for git, so nothing was added; "+
 				`begin it with "/" to match only from the top, or with "**/" to match at any depth, and put "**" only between slashes`, client.ErrBadInput, x.text, s.path)
 		}
-		if x.first == "" && x.slip == "" && slices.ContainsFunc(x.slips, matches) {
-			x.slip = s.path
-		}
 	}
 	return false, nil
 }
 
-// unmatched returns the patterns that have left nothing out of a whole tree. It refuses one that looks like a mistake.
-func (list exclusions) unmatched() (texts []string, _ error) {
+// matches reports whether any reading of any pattern matches a subject, and notes nothing.
+func (list exclusions) matches(s subject) bool {
+	return slices.ContainsFunc(list, func(x *exclusion) bool {
+		return slices.ContainsFunc(x.readings, func(r reading) bool { return r.matches(s) })
+	})
+}
+
+// checkMatched refuses a pattern that has left nothing out of a whole tree, unless it is well formed and optional.
+func (list exclusions) checkMatched() error {
 	for _, x := range list {
 		switch {
 		case x.first != "":
 		case x.invalid != nil:
-			return nil, fmt.Errorf("%w: exclude %q: %w", client.ErrBadInput, x.text, x.invalid)
-		case x.slip != "":
-			return nil, fmt.Errorf("%w: the pattern %q matches nothing, but may be meant for %q, so nothing was added; write %s for that, or drop the pattern",
-				client.ErrBadInput, x.text, x.slip, exactPattern(x.slip))
-		default:
-			texts = append(texts, x.text)
+			return fmt.Errorf("%w: exclude %q: %w", client.ErrBadInput, x.text, x.invalid)
+		case strings.TrimSpace(x.text) != x.text: // as a list from Windows has it, though git would drop that
+			return fmt.Errorf("%w: the pattern %q matches nothing, and begins or ends with a space or a line break, so nothing was added; "+
+				"drop that, or put it in brackets if it is meant", client.ErrBadInput, x.text)
+		case !x.optional:
+			return fmt.Errorf("%w: the pattern %q matches nothing outside the folders that are left out anyway, so nothing was added; "+
+				"correct it, or give it with --ignore if it need not match", client.ErrBadInput, x.text)
 		}
 	}
-	return texts, nil
+	return nil
 }
 
 // exactPattern returns, in quotes, the pattern for one path and no other.

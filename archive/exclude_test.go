@@ -9,11 +9,12 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // excluding adds the folder src, which has these files, from the folder above it. It returns the files that were left out.
-// In a pattern, TOP stands for that folder above. A file such as "a -> b" is a link.
-func excluding(t *testing.T, files []string, patterns ...string) (out, unmatched []string, err error) {
+// In a pattern, TOP stands for that folder above. A file such as "a -> b" is a link. A pattern that begins with "ignore " need not match.
+func excluding(t *testing.T, files []string, patterns ...string) (out []string, err error) {
 	top := filepath.Join(t.TempDir(), "odd [1] caf\u00e9")
 	for _, file := range files {
 		if name, target, isLink := strings.Cut(file, " -> "); isLink {
@@ -27,22 +28,27 @@ func excluding(t *testing.T, files []string, patterns ...string) (out, unmatched
 	t.Setenv("HOME", top)
 	out = slices.Clone(files)
 	o := AddOptions{
-		Unmatched: func(pattern string) { unmatched = append(unmatched, pattern) },
 		Added: func(e Entry) {
 			out = slices.DeleteFunc(out, func(file string) bool { return file == e.Path || file == e.Path+" -> "+e.Target })
 		},
 	}
 	for _, pattern := range patterns {
-		o.Exclude = append(o.Exclude, strings.NewReplacer("TOP", top, "NFD", strings.ReplaceAll(top, "\u00e9", "e\u0301")).Replace(pattern))
+		pattern = strings.NewReplacer("TOP", top, "NFD", strings.ReplaceAll(top, "\u00e9", "e\u0301")).Replace(pattern)
+		if optional, ok := strings.CutPrefix(pattern, "ignore "); ok {
+			o.Ignore = append(o.Ignore, optional)
+		} else {
+			o.Exclude = append(o.Exclude, pattern)
+		}
 	}
 	a, m := newArchive()
 	if _, err = a.Add(t.Context(), "src", "tree", o); err != nil && m.puts > 0 {
 		t.Errorf("%q gives %v, after %d writes", patterns, err, m.puts)
 	}
-	return out, unmatched, err
+	return out, err
 }
 
 func TestEveryWayToNameAFolderLeavesItOut(t *testing.T) {
+	slow.EvenIfShort(t)
 	files := []string{"private/diary", "private/deep/er", "open", "privateer"}
 	for _, pattern := range []string{
 		"private", "private/", "/private", "/private/", "./private", "./private/", "private//", "private/*", "private/**", "private/***", "**/private", "**/private/**",
@@ -50,13 +56,17 @@ func TestEveryWayToNameAFolderLeavesItOut(t *testing.T) {
 		"TOP/src/private", "TOP/src/private/", "TOP/src/private/**", "TOP/*/private", "NFD/src/private", "~/src/private", "~/door/private/",
 		"door/private", "TOP/door/private", "shortcut", "shortcut/", "shortcut/*", "TOP/shortcut", "shortcut/../private",
 	} {
-		if out, _, err := excluding(t, files, pattern); err != nil || !slices.Equal(out, files[:2]) {
+		if strings.Contains(pattern, "{") {
+			pattern = "ignore " + pattern
+		}
+		if out, err := excluding(t, files, pattern); err != nil || !slices.Equal(out, files[:2]) {
 			t.Errorf("%q leaves out %q, %v", pattern, out, err)
 		}
 	}
 }
 
 func TestPatternsAreThoseOfGitAndRsync(t *testing.T) {
+	slow.EvenIfShort(t)
 	for _, c := range []struct{ pattern, out, kept string }{
 		{"**/*.key", "x.key|a/x.key|a/b/x.key|a/.key", "k.txt"},
 		{"**.key", "x.key|a/b/x.key", "k.txt"},
@@ -110,7 +120,10 @@ func TestPatternsAreThoseOfGitAndRsync(t *testing.T) {
 		{"src/link/", "link -> /etc", "x"},
 	} {
 		want := strings.Split(c.out, "|")
-		if out, _, err := excluding(t, append(strings.Split(c.kept, "|"), want...), c.pattern); err != nil || !slices.Equal(out, want) {
+		if strings.Contains(c.pattern, "{") && c.pattern != c.out { // not every alternative has a file
+			c.pattern = "ignore " + c.pattern
+		}
+		if out, err := excluding(t, append(strings.Split(c.kept, "|"), want...), c.pattern); err != nil || !slices.Equal(out, want) {
 			t.Errorf("%q leaves out %q, %v; want %q", c.pattern, out, err, want)
 		}
 	}
@@ -150,11 +163,11 @@ func TestAPatternWithTwoMeaningsUploadsNothing(t *testing.T) {
 		{"- x", "x"},
 		{strings.Repeat("{a,b}", 40), "x"},
 	} {
-		if out, _, err := excluding(t, strings.Split(c.files, "|"), c.pattern); !errors.Is(err, client.ErrBadInput) {
+		if out, err := excluding(t, strings.Split(c.files, "|"), c.pattern); !errors.Is(err, client.ErrBadInput) {
 			t.Errorf("%q among %q leaves out %q, %v", c.pattern, c.files, out, err)
 		}
 	}
-	if out, _, err := excluding(t, []string{"a/b", "deep/a/b", "x"}, "a/b", "/deep/a/b"); err != nil || len(out) != 2 {
+	if out, err := excluding(t, []string{"a/b", "deep/a/b", "x"}, "a/b", "/deep/a/b"); err != nil || len(out) != 2 {
 		t.Errorf("with nothing in doubt, it leaves out %q, %v", out, err)
 	}
 }
@@ -170,9 +183,11 @@ func TestAPathFromAboveIsNotPassedOverInsideTheFolder(t *testing.T) {
 }
 
 func TestAPatternThatMatchesNothingIsNamed(t *testing.T) {
-	_, unmatched, err := excluding(t, []string{"private/diary", "x.key"}, "privte", "*.{key,pem}", "x.*", "/elsewhere/private")
-	if want := []string{"privte", "*.pem", "/elsewhere/private"}; err != nil || !slices.Equal(unmatched, want) {
-		t.Errorf("%q are named, %v; want %q", unmatched, err, want)
+	for pattern, named := range map[string]string{"secret": "secret", "*.{key,pem}": "*.pem", "/elsewhere/private": "/elsewhere/private"} {
+		_, err := excluding(t, []string{"private/diary", "x.key"}, "x.*", pattern)
+		if !errors.Is(err, client.ErrBadInput) || !strings.Contains(err.Error(), `"`+named+`"`) {
+			t.Errorf("%q gives %v", pattern, err)
+		}
 	}
 }
 
@@ -186,8 +201,25 @@ func TestAPatternHoldsForEverySpellingOfAName(t *testing.T) {
 		"vie\u0302*": "vie\u0302\u0301t",
 		"[éè]*":      "été\xff",
 	} {
-		if out, _, err := excluding(t, []string{name, "à voir"}, pattern); err != nil || !slices.Equal(out, []string{name}) {
+		if out, err := excluding(t, []string{name, "à voir"}, pattern); err != nil || !slices.Equal(out, []string{name}) {
 			t.Errorf("%q leaves out %q, %v", pattern, out, err)
+		}
+	}
+}
+
+func TestAMistypedPatternPublishesNothing(t *testing.T) {
+	files := []string{"private/diary", "donors.csv", "id.key", "main.c", "scan1.tiff"}
+	for _, pattern := range []string{"privte", "privaet/", "Privat", "src/privtae", "/prvate", "**/privatte", "*.kye", "**/*.kye", "donors", "donor.csv"} {
+		if _, err := excluding(t, files, pattern); !errors.Is(err, client.ErrBadInput) {
+			t.Errorf("%q gives %v", pattern, err)
+		}
+	}
+	for _, pattern := range []string{"*.tmp", "*.o", ".git", "node_modules", "scan2.tiff", "main/"} {
+		if _, err := excluding(t, files, pattern); !errors.Is(err, client.ErrBadInput) {
+			t.Errorf("%q gives %v", pattern, err)
+		}
+		if out, err := excluding(t, files, "ignore "+pattern, "ignore *.key"); err != nil || !slices.Equal(out, []string{"id.key"}) {
+			t.Errorf("to ignore %q and the keys leaves out %q, %v", pattern, out, err)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,13 +13,18 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/wire/manifest"
 	"lanternpost.org/lanternpost/proof"
 )
 
-var manifestFormat = codec.Format{Name: "manifest", Magic: "LPA", Version: 3}
+var (
+	manifestFormat = codec.Format{Name: "manifest", Magic: manifest.Magic, Version: 4}
+	// bareManifestFormat lacks the top's attributes. It is still written for a lone file, which has no top.
+	bareManifestFormat = codec.Format{Name: "manifest", Magic: manifest.Magic, Version: 3}
+)
 
 const (
-	maxManifestBytes = maxPageBytes
+	maxManifestBytes = manifest.MaxBytes
 	maxTitleBytes    = 256
 	maxNoteBytes     = 4096
 
@@ -51,6 +57,10 @@ type Manifest struct {
 	space Space // where the next version's chunks go
 	root  *page // nil in the first format
 	top   blob  // the top listing, in the first format
+
+	own *Entry // the permissions and time of the top itself; nil before version 4
+
+	isObject bool // see parseRoot
 }
 
 func (m *Manifest) Code(c *codec.Coder) {
@@ -63,18 +73,33 @@ func (m *Manifest) Code(c *codec.Coder) {
 	codec.Uint(c, &m.FoldersAndLinks)
 	c.Fixed(m.space[:])
 	c.Require(m.space != Space{}, "a manifest without a space")
-	m.root.Code(c)
+	if m.root.Code(c); m.own != nil {
+		m.own.codePerm(c)
+		m.own.codeTime(c)
+	}
 }
 
-// Top returns the entry of the folder itself.
-func (m *Manifest) Top() Entry { return Entry{Kind: Dir, content: m.top} }
+// Top returns the entry of the folder itself. Its permissions and time are zero if the manifest does not keep them.
+func (m *Manifest) Top() Entry {
+	if m.own != nil {
+		return *m.own
+	}
+	return Entry{Kind: Dir, content: m.top}
+}
 
-func (m *Manifest) encode() []byte { return manifestFormat.Encode(m) }
+func (m *Manifest) format() codec.Format {
+	if m.own == nil {
+		return bareManifestFormat
+	}
+	return manifestFormat
+}
+
+func (m *Manifest) encode() []byte { return m.format().Encode(m) }
 
 // ParseManifest reads the bytes of a block as a manifest, or returns ErrFormat.
 func ParseManifest(data []byte) (m Manifest, err error) {
 	switch {
-	case isNewerManifest(data):
+	case isNewer(manifestFormat, data):
 		return m, fmt.Errorf("%w (format version %d)", ErrNewerFormat, data[len(manifestFormat.Magic)])
 	case len(data) > maxManifestBytes:
 		err = errors.New("too long for a manifest")
@@ -82,8 +107,10 @@ func ParseManifest(data []byte) (m Manifest, err error) {
 		err = firstManifestFormat.Decode(data, (*firstManifest)(&m))
 		m.FoldersAndLinks = Uncounted
 	default:
-		m.root = new(page)
-		if err = manifestFormat.Decode(data, &m); err == nil {
+		if m.root = new(page); !bytes.HasPrefix(data, bareManifestFormat.Header()) {
+			m.own = &Entry{Kind: Dir}
+		}
+		if err = m.format().Decode(data, &m); err == nil {
 			return m, m.root.check()
 		}
 	}
@@ -93,10 +120,10 @@ func ParseManifest(data []byte) (m Manifest, err error) {
 	return m, nil
 }
 
-// isNewerManifest takes only the bytes below a tab for versions, so that no text which begins with the same letters is mistaken for one.
-func isNewerManifest(data []byte) bool {
-	rest, ok := bytes.CutPrefix(data, []byte(manifestFormat.Magic))
-	return ok && len(rest) > 0 && rest[0] > manifestFormat.Version && rest[0] < '\t'
+// isNewer takes only the bytes below a tab for versions, so that no text which begins with the same letters is mistaken for one.
+func isNewer(format codec.Format, data []byte) bool {
+	rest, ok := bytes.CutPrefix(data, []byte(format.Magic))
+	return ok && len(rest) > 0 && rest[0] > format.Version && rest[0] < '\t'
 }
 
 // A Folder is a manifest as the network holds it.
@@ -106,12 +133,9 @@ type Folder struct {
 	Block *client.Block // the manifest's revision and proof
 
 	// These are set only by Add. Unlisted says why the name could not be entered in the list of folders, though the
-	// folder is saved; the next Add of it tries again. ListGap means that the list may have lost other names.
+	// folder is saved; the next Add of it tries again.
 	Unlisted error
-	ListGap  bool
 	Replaced Predecessor // zero if Add had nothing to write
-	// MountsUnrecorded says why the record of the tree's mount points may be out of date. The same Add, run again, tries again.
-	MountsUnrecorded error
 	// TitleUnsure means that Add was given no title and could not read the newest revision's, so Title is an older one's, or empty.
 	TitleUnsure bool
 	// QuotaUnchecked says why Add could not find out whether there is a quota, or how much of it is left.
@@ -120,6 +144,14 @@ type Folder struct {
 
 	archive *Archive
 	pinned  bool // it was asked for by its revision, or is a dry run's, so no newer one matters
+}
+
+// Doubts returns what is not known about f as the answer to the call that returned it.
+func (f *Folder) Doubts() client.Caveat {
+	if f.Block == nil { // it is a dry run's
+		return client.Caveat{}
+	}
+	return f.Block.Doubts().And(client.Caveat{Unlisted: f.Unlisted != nil})
 }
 
 // confirmed reports whether a block's cohort has confirmed that it has no newer revision.
@@ -139,7 +171,7 @@ func (f *Folder) withGap(err error) error {
 	if f.Block == nil {
 		return err
 	}
-	marks := f.Block.Caveat(client.GetOptions{})
+	marks := f.Block.Doubts()
 	marks.Gap = marks.Gap && !f.pinned
 	return marks.Qualify(err)
 }
@@ -152,10 +184,33 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 	if err != nil {
 		return nil, err
 	}
-	return f, a.heed(f.Block.Caveat(o))
+	return f, a.heed(f.Doubts())
+}
+
+// OpenPath is OpenAny for FOLDER/PATH. A folder's name may have slashes in it too, so it takes the longest that is one, and returns the rest.
+func (a *Archive) OpenPath(ctx context.Context, whole string, o client.GetOptions) (_ *Folder, path string, first error) {
+	for end := len(whole); ; {
+		open := a.Open
+		if end == len(whole) { // an object has no paths below it
+			open = a.OpenAny
+		}
+		f, err := open(ctx, whole[:end], o)
+		isNoFolder := errors.Is(err, client.ErrAbsent) || errors.Is(err, client.ErrBadInput) || errors.Is(err, ErrFormat) && !errors.Is(err, ErrNewerFormat)
+		if !isNoFolder || errors.Is(err, client.ErrRefused) {
+			return f, strings.TrimLeft(whole[end:], "/"), err
+		}
+		first = cmp.Or(first, err)
+		if end = strings.LastIndexByte(whole[:end], '/'); end <= 0 {
+			return nil, "", first
+		}
+	}
 }
 
 func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {
+	return a.openAs(ctx, name, o, ParseManifest)
+}
+
+func (a *Archive) openAs(ctx context.Context, name string, o client.GetOptions, parse func([]byte) (Manifest, error)) (*Folder, error) {
 	o.NoBytes = false // those are the manifest's
 	started := time.Now()
 	block, err := a.get(ctx, a.blocks, name, o)
@@ -164,7 +219,7 @@ func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*
 	}
 	a.reads.note(started)
 	f := &Folder{Name: name, Block: block, archive: a, pinned: !o.Revision.IsZero()}
-	switch f.Manifest, err = ParseManifest(block.Data); {
+	switch f.Manifest, err = parse(block.Data); {
 	case err == nil:
 		return f, nil
 	case f.pinned || confirmed(block):
@@ -176,7 +231,7 @@ func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*
 // source returns the network as a source of chunks. What it has fetched ahead goes on until ctx ends.
 func (f *Folder) source(ctx context.Context) source {
 	return source{
-		fetch: func(b blob) ([]byte, error) { return f.archive.Chunk(ctx, b.ChunkID) },
+		fetch: func(b blob) ([]byte, error) { return f.archive.namedChunk(ctx, b.ChunkID) },
 		ahead: chunksAhead, cached: f.archive.Cache != nil,
 	}
 }
@@ -210,7 +265,15 @@ func (f *Folder) List(ctx context.Context, dir Entry) iter.Seq2[Entry, error] {
 
 // Walk visits every entry, each folder before its contents.
 func (f *Folder) Walk(ctx context.Context, visit func(Entry) error) error {
-	return f.walk(ctx, walk{source: f.source(ctx), visit: visit}, f.Top())
+	return f.WalkFrom(ctx, f.Top(), visit)
+}
+
+// WalkFrom is Walk for what is below one folder. If the entry is no folder, it visits only that.
+func (f *Folder) WalkFrom(ctx context.Context, from Entry, visit func(Entry) error) error {
+	if from.Kind != Dir {
+		return visit(from)
+	}
+	return f.walk(ctx, walk{source: f.source(ctx), visit: visit}, from)
 }
 
 func (f *Folder) walk(ctx context.Context, w walk, dir Entry) error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"runtime"
@@ -185,9 +186,9 @@ func TestAFolderSwappedForALinkPublishesNothingFromOutside(t *testing.T) {
 func TestJunkInTheCatalogueHidesNoFolder(t *testing.T) {
 	a, m := newArchive()
 	add(t, a, t.TempDir(), "real")
-	_, err := m.Put(t.Context(), catalogueName, []byte("real\n\x1b[2J\nreal\n.lanternpost/folders\nreal"), client.PutOptions{})
+	_, err := m.Put(t.Context(), firstVolume, []byte("real\n\x1b[2J\nreal\n.lanternpost/folders\nreal"), client.PutOptions{})
 	check(t, err)
-	c, err := a.catalogue(t.Context())
+	c, err := a.catalogue(t.Context(), "")
 	if !slices.Equal(c.names, []string{"real"}) {
 		t.Errorf("got %q, %v", c.names, err)
 	}
@@ -236,8 +237,10 @@ func TestNoWalkMeetsMoreFoldersAndLinksThanTheManifestAdmits(t *testing.T) {
 					t.Errorf("%s of %d levels: got %v, want ErrFormat", what, levels, err)
 				}
 			}
-			if made, _ := pathsBelow(out); made.count > most || listed > most {
-				t.Errorf("made %d entries and listed %d, want at most %d", made.count, listed, most)
+			made := -1 // for the top
+			check(t, fs.WalkDir(os.DirFS(out), ".", func(string, fs.DirEntry, error) error { made++; return nil }))
+			if made > most || listed > most {
+				t.Errorf("made %d entries and listed %d, want at most %d", made, listed, most)
 			}
 		}
 	}
@@ -281,6 +284,7 @@ func (l locator) Where(ctx context.Context, name string, o client.WhereOptions) 
 	w, holders := new(client.Whereabouts), 0
 	if b, err := l.Get(ctx, name, client.GetOptions{Revision: o.Revision}); err == nil {
 		w.Content, w.Data, holders = b.Proof.Proposal.Content, b.Data, cmp.Or(l.holders[name], 7)
+		w.Size = b.Size
 	}
 	w.Holders, w.Missing = make([]proof.Key, holders), make([]client.Missing, 7-holders)
 	return w, nil
@@ -340,6 +344,7 @@ func (c weighing) Get(ctx context.Context, name string, o client.GetOptions) (*c
 
 // A gateway looks up whatever path a stranger asks for, in any collection. Its headers have room for 32,000 names.
 func TestALookupInTheFirstFormatHoldsOnlyAFewChunks(t *testing.T) {
+	slow.EvenIfShort(t)
 	const levels = 1000
 	a, m := newArchive()
 	innermost := m.plantListing(t, Entry{Path: "a"})

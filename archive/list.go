@@ -48,10 +48,13 @@ func (f *Folder) Summary() Summary {
 	s := Summary{Counts: f.Counts, Name: f.Name, Title: f.Title, Note: f.Note, Date: f.Date}
 	if b := f.Block; b != nil {
 		s.Revision, s.Fresh, s.Anchored, s.Undated, s.Forked, s.Gap = b.Revision, b.Fresh, b.Anchored, b.Undated, b.Forked, b.Gap
-		s.Unsure, s.caveat = b.Unsure, b.Caveat(client.GetOptions{})
+		s.Unsure, s.caveat = b.Unsure, f.Doubts()
 	}
 	return s
 }
+
+// Doubts is [Folder.Doubts].
+func (s Summary) Doubts() client.Caveat { return s.caveat }
 
 // AnyGap reports whether lost terms may have held more folders, or newer revisions of these.
 func (l *List) AnyGap() bool {
@@ -63,9 +66,14 @@ func (l *List) Fresh() bool {
 	return !l.Gap && !l.Unconfirmed && len(l.Newer) == 0 && !slices.ContainsFunc(l.Folders, func(s Summary) bool { return !s.Fresh })
 }
 
+// Doubts returns the reasons for which the list may lack folders.
+func (l *List) Doubts() client.Caveat {
+	return client.Caveat{Unconfirmed: l.Unconfirmed || len(l.Newer) > 0, Gap: l.Gap, Forked: l.Forked, Unanchored: l.Unanchored}
+}
+
 // Caveat returns what is not known about the list, or about any folder in it.
 func (l *List) Caveat() client.Caveat {
-	caveat := client.Caveat{Unconfirmed: l.Unconfirmed || len(l.Newer) > 0, Gap: l.Gap, Forked: l.Forked, Unanchored: l.Unanchored}
+	caveat := l.Doubts()
 	for _, s := range l.Folders {
 		caveat = caveat.And(s.caveat)
 	}
@@ -95,7 +103,7 @@ func (a *Archive) Folders(ctx context.Context) (folders []*Folder, doubtful bool
 
 // list also gives each folder to found, one at a time and in any order.
 func (a *Archive) list(ctx context.Context, strict bool, found func(*Folder)) (*List, error) {
-	c, err := a.readCatalogue(ctx, strict)
+	c, err := a.catalogue(ctx, "")
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +22,7 @@ type memory struct {
 	revisions       map[string][]client.Block // newest first
 	floors          map[string]proof.Revision // only those that a test has set
 	puts            int
+	listCaveat      client.Caveat
 	stored, fetched int               // bytes
 	failPut         func(n int) error // asked before the n'th put, if set
 }
@@ -87,4 +90,17 @@ func (m *memory) Put(_ context.Context, name string, data []byte, o client.PutOp
 	m.stored += len(data)
 	m.revisions[name] = slices.Insert(history, 0, b)
 	return &b, nil
+}
+
+func (m *memory) List(_ context.Context, o client.ListOptions) (*client.Listing, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	page := &client.Listing{Caveat: m.listCaveat}
+	for _, name := range slices.Sorted(maps.Keys(m.revisions)) {
+		within := len(o.Within) == 0 || slices.ContainsFunc(o.Within, proof.NewBlockID(m.Collection(), name).Prefix(64).Overlaps)
+		if history := m.revisions[name]; within && strings.HasPrefix(name, o.Prefix) && len(history) > 0 && (o.Deleted || !history[0].Deleted) {
+			page.Entries = append(page.Entries, client.Entry{Name: name, Revision: history[0].Revision, Size: history[0].Size, Deleted: history[0].Deleted, Forked: history[0].Forked})
+		}
+	}
+	return page, nil
 }

@@ -43,7 +43,6 @@ type reading struct {
 	others   [len(otherSpellings)]string // the same in each of those spellings, where it has one
 	scope    scope
 	dirsOnly bool
-	anyCase  bool
 }
 
 // matches takes an accent for the same whether or not it is a character of its own, as it is in names from a Mac.
@@ -53,9 +52,6 @@ func (r reading) matches(s subject) bool {
 	}
 	name := [...]string{lastName: path.Base(s.path), fromTop: s.path, onDisk: s.onDisk}[r.scope]
 	match := func(glob, text string) bool {
-		if r.anyCase {
-			text = strings.ToLower(text)
-		}
 		composed := norm.NFC.String(text)
 		return doublestar.MatchUnvalidated(glob, composed) || composed != text && doublestar.MatchUnvalidated(glob, text)
 	}
@@ -166,7 +162,6 @@ func (p patternReader) exclusion(text string) *exclusion {
 		x.readings = append(x.readings, p.readings(text, escapeBrackets.Replace)...)
 	}
 	x.doubts = append(rsyncReadings(text, asGlob), rsyncReadings(text, escapeBrackets.Replace)...)
-	x.slips = p.slips(text)
 	return x
 }
 
@@ -353,36 +348,4 @@ func rsyncReadings(text string, spell func(string) string) []reading {
 		return nil
 	}
 	return newReading(strings.Join(names, "/"), fromTop, strings.HasSuffix(text, "/"))
-}
-
-// slips returns what somebody may have meant by a text that matches nothing: another case, no slash at the end,
-// no quotes or spaces around it, several patterns, a path from Windows or from the folder above, a variable, or the whole tree.
-func (p patternReader) slips(text string) (slips []reading) {
-	bare := strings.TrimFunc(text, func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune("\"'‘’“”\ufeff", c) })
-	guesses := strings.FieldsFunc(bare, func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune(",;|", c) })
-	guesses = append(guesses, text, bare, strings.ReplaceAll(bare, `\`, "/"))
-	if strings.HasPrefix(bare, "$") && strings.Contains(bare, "/") {
-		guesses = append(guesses, os.ExpandEnv(bare))
-	}
-	if below, ok := strings.CutPrefix(path.Clean(bare), filepath.Base(p.top)+"/"); ok { // the tree may have been given as "."
-		guesses = append(guesses, "/"+below)
-	}
-	for _, guess := range sortedSet(guesses) {
-		slips = slices.Concat(slips, p.readings(guess, asGlob), p.readings(guess, escapeBrackets.Replace))
-	}
-	from, rest := p.origin(text)
-	slips = append(slips, p.asPath(from, rest, asGlob)...)
-	if at, left := p.follow(from, namesIn(rest)); len(left) == 0 && text != "" && isWithin(p.top, at) {
-		slips = append(slips, reading{glob: "*", scope: lastName})
-	}
-	var loose []reading
-	for _, r := range slips {
-		r.dirsOnly = false
-		for _, r := range []reading{r, {glob: strings.ToLower(r.glob), others: [len(otherSpellings)]string{strings.ToLower(r.others[0])}, scope: r.scope, anyCase: true}} {
-			if !slices.Contains(loose, r) && doublestar.ValidatePattern(r.glob) {
-				loose = append(loose, r)
-			}
-		}
-	}
-	return loose
 }

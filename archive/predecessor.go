@@ -10,6 +10,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/manifest"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -20,55 +21,62 @@ type Predecessor struct {
 	Unknown  error // why it could not be found out, if that is so
 }
 
-// PutBlock runs write, which saves one revision under name, unless the name holds a folder: that is [ErrWouldReplace].
-// It returns what the write has replaced.
-func (a *Archive) PutBlock(ctx context.Context, name string, write func() (*client.Block, error)) (*client.Block, Predecessor, error) {
-	old, sure, err := a.CheckNoFolder(ctx, name)
-	if err != nil {
-		return nil, old, err
+// Guard returns the [client.PutOptions.Guard] for a put under a name. The put then fails with [ErrWouldReplace] if the name holds a folder,
+// or with [client.ErrRefused] if that cannot be found out. So does Guard itself, for a part of the list of folders.
+func (a *Archive) Guard(ctx context.Context, name string) (client.Guard, error) {
+	if IsPartOfList(name) {
+		return nil, fmt.Errorf("%w: %q is a part of the list of folders", ErrWouldReplace, name)
 	}
-	saved, err := write()
-	if err == nil && !sure {
-		old = a.newestOf(ctx, name, earlierThan(saved))
-	}
-	return saved, old, err
+	return func(unsaved client.Obstacle) (proof.Revision, error) {
+		switch {
+		case unsaved.Revision.IsZero():
+			return a.checkNoFolder(ctx, name)
+		case unsaved.Manifest:
+			return proof.Revision{}, fmt.Errorf("%w: a folder is being added as %q, or that was cut short", ErrWouldReplace, name)
+		}
+		return unsaved.Revision, a.checkNeverAdded(ctx, name, Predecessor{Revision: unsaved.Revision, Unknown: errUnread})
+	}, nil
 }
 
-// CheckNoFolder returns what a name holds and whether that is sure, or [ErrWouldReplace] if it is a folder.
-// If the newest revision cannot be read, or a gap may hide it, the list of folders decides. With no confirmed answer the error is [client.ErrRefused].
-// It usually takes one round trip.
-func (a *Archive) CheckNoFolder(ctx context.Context, name string) (old Predecessor, sure bool, _ error) {
-	if IsPartOfList(name) {
-		return old, false, fmt.Errorf("%w: %q is a part of the list of folders", ErrWouldReplace, name)
-	}
+// checkNoFolder returns a name's newest revision, or [ErrWouldReplace] if that is a folder.
+// If it cannot be read, or a gap may hide it, the list of folders decides. With no confirmed answer the error is [client.ErrRefused].
+func (a *Archive) checkNoFolder(ctx context.Context, name string) (newest proof.Revision, _ error) {
 	// It goes without floors, since writing a block again is the way on for a client whose floor is above what is left.
 	seen, err := a.peek(ctx, name)
 	gap := hasGap(seen, err)
+	var old Predecessor
 	switch {
 	case err == nil:
-		old = a.identify(ctx, name, seen)
+		old, newest = a.identify(ctx, name, seen), seen.Revision
 	case gap, errors.Is(err, client.ErrAbsent):
+		tombstone, _ := errors.AsType[client.Tombstone](err)
+		newest = tombstone.Revision
 	case errors.Is(err, client.ErrRefused):
-		return old, false, errKindUnknown(name, err)
+		return newest, errKindUnknown(name, err)
 	default:
-		return old, false, err
+		return newest, err
 	}
 	if old.IsFolder {
-		return old, false, fmt.Errorf("%w: revision %v of %q is a folder, not a block", ErrWouldReplace, old.Revision, name)
+		return newest, fmt.Errorf("%w: revision %v of %q is a folder, not a block", ErrWouldReplace, old.Revision, name)
 	} else if old.Unknown == nil && !gap {
-		return old, true, nil
+		return newest, nil
 	}
+	return newest, a.checkNeverAdded(ctx, name, old)
+}
+
+// checkNeverAdded goes by the list of folders, for a revision that could not be read or else for a gap.
+func (a *Archive) checkNeverAdded(ctx context.Context, name string, old Predecessor) error {
 	switch added, doubt := a.Added(ctx, name); {
 	case added && old.Unknown != nil:
-		return old, false, fmt.Errorf("%w: a folder was added as %q, and revision %v could not be read", ErrWouldReplace, name, old.Revision)
+		return fmt.Errorf("%w: a folder was added as %q, and revision %v could not be read", ErrWouldReplace, name, old.Revision)
 	case added:
-		return old, false, fmt.Errorf("%w: a folder was added as %q, and may be its newest revision; %w", ErrWouldReplace, name, client.ErrGap)
+		return fmt.Errorf("%w: a folder was added as %q, and may be its newest revision; %w", ErrWouldReplace, name, client.ErrGap)
 	case doubt != nil && old.Unknown != nil:
-		return old, false, old.errUnidentified(name, doubt)
+		return old.errUnidentified(name, doubt)
 	case doubt != nil && !errors.Is(doubt, errListGap): // where every cohort has a gap, plain writes must still be saved
-		return old, false, errKindUnknown(name, doubt)
+		return errKindUnknown(name, doubt)
 	}
-	return old, errors.Is(err, client.ErrAbsent) || err == nil && confirmed(seen), nil
+	return nil
 }
 
 func errKindUnknown(name string, why error) error {
@@ -177,4 +185,4 @@ func (a *Archive) identify(ctx context.Context, name string, b *client.Block) Pr
 	return Predecessor{Revision: b.Revision, IsFolder: err == nil || errors.Is(err, ErrNewerFormat)}
 }
 
-func mayBeManifest(b *client.Block) bool { return b.Size > 0 && b.Size <= maxManifestBytes }
+func mayBeManifest(b *client.Block) bool { return manifest.Fits(b.Size) }

@@ -17,7 +17,7 @@ func TestAPutThatIsInterruptedWhileItReadsTheListOfFoldersIsRefused(t *testing.T
 		interrupt()
 		return client.ErrAbsent
 	}}
-	if _, _, err := a.CheckNoFolder(ctx, "atlas"); !errors.Is(err, client.ErrRefused) {
+	if _, err := a.checkNoFolder(ctx, "atlas"); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("the error is %v", err)
 	}
 }

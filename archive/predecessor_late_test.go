@@ -27,7 +27,7 @@ func TestAPutOverAnUnconfirmedTombstoneNamesTheCauseAfterOneTimeout(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		for _, timeout := range []time.Duration{0, 5 * time.Second} {
 			a, began := &Archive{chunks: inHandover{}, timeout: timeout}, time.Now()
-			if _, _, err := a.CheckNoFolder(t.Context(), "gone"); !errors.Is(err, client.ErrCohort) || time.Since(began) > client.DefaultTimeout {
+			if _, err := a.checkNoFolder(t.Context(), "gone"); !errors.Is(err, client.ErrCohort) || time.Since(began) > client.DefaultTimeout {
 				t.Errorf("with a timeout of %v, after %v: %v", timeout, time.Since(began), err)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // A QuotaError reports an Add that would not fit in the collection's quota. Nothing was written. It is also [client.ErrForbidden].
@@ -27,8 +28,8 @@ func (e *QuotaError) Error() string {
 func (e *QuotaError) Unwrap() error { return client.ErrForbidden }
 
 const (
-	// listBytes is the most that entering a name in the list of folders counts against a quota.
-	listBytes = fullVolumeBytes + client.RevisionOverheadBytes
+	// listBytes is the most that a label counts against a quota.
+	listBytes = proof.MaxNameBytes + client.RevisionOverheadBytes
 
 	// The stewards' count lacks what was written just before, as by the last Add of a script.
 	// That is taken to have come at no more than fastestUpload bytes a second, which is 1 Gbit/s.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // stir makes random changes below dir. Its few names collide, so that a path is often of another kind than before.
@@ -92,6 +93,7 @@ func (m *memory) loseFrail() {
 
 // Whatever fails on the way, an add that succeeds is listed and comes back whole, also over other files. A restore touches nothing outside its target.
 func TestRandomTreesComeBackThroughRandomFailures(t *testing.T) {
+	slow.EvenIfShort(t)
 	defer func(real func(*os.File) error) { syncFile = real }(syncFile)
 	syncFile = func(*os.File) error { return nil }
 	for seed := range uint64(10) {
@@ -108,7 +110,7 @@ func TestRandomTreesComeBackThroughRandomFailures(t *testing.T) {
 				stir(t, r, out, outside, 10)
 				name, want := fmt.Sprint("tree ", round/2), snapshot(t, dir)
 				for {
-					if f, err := stormy.Add(t.Context(), dir, name, AddOptions{Replace: true}); err == nil && f.Unlisted == nil {
+					if f, err := stormy.Add(t.Context(), dir, name, AddOptions{withDrafts: true, Replace: true}); err == nil && f.Unlisted == nil {
 						break
 					} else if errors.Is(err, client.ErrBadInput) {
 						t.Fatal(err)

@@ -6,13 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
-
-	"golang.org/x/text/unicode/norm"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -94,6 +88,12 @@ func IsReceipt(r *bufio.Reader) bool {
 //
 // A bad receipt gives [proof.ErrInvalid], and other files give [ErrMismatch].
 func VerifyReceipt(receipt io.Reader, path string, v *proof.Verifier, now proof.Time) (proof.Verified, error) {
+	verified, _, err := VerifyFolder(receipt, path, v, now)
+	return verified, err
+}
+
+// VerifyFolder is VerifyReceipt, and also returns the manifest. If the files differ, the error is a [*Mismatch].
+func VerifyFolder(receipt io.Reader, path string, v *proof.Verifier, now proof.Time) (proof.Verified, *Manifest, error) {
 	r := receiptReader{bufio.NewReader(receipt)}
 	verified, manifest, err := r.head(v, now)
 	if err == nil {
@@ -103,9 +103,9 @@ func VerifyReceipt(receipt io.Reader, path string, v *proof.Verifier, now proof.
 		err = fmt.Errorf("%w: the receipt is damaged: %w", proof.ErrInvalid, err)
 	}
 	if err != nil {
-		return proof.Verified{}, err
+		return proof.Verified{}, nil, err
 	}
-	return verified, nil
+	return verified, &manifest, nil
 }
 
 type receiptReader struct{ *bufio.Reader }
@@ -149,7 +149,7 @@ func (r receiptReader) head(v *proof.Verifier, now proof.Time) (verified proof.V
 	if err != nil {
 		return verified, m, err
 	}
-	m, err = ParseManifest(data)
+	m, err = parseRoot(data)
 	return verified, m, err
 }
 
@@ -178,111 +178,4 @@ func (r receiptReader) chunk(hash proof.Hash) ([]byte, error) {
 		return nil, proof.ErrContent
 	}
 	return data, err
-}
-
-// compare checks the tree or lone file at path against a manifest.
-func compare(s source, m *Manifest, path string) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	top := path
-	if !info.IsDir() {
-		top = filepath.Dir(path)
-	}
-	root, err := os.OpenRoot(top) // since a whole path may be longer than the system allows
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	var named, decomposed pathSet
-	err = walk{source: s, visit: func(e Entry) error {
-		named.add(e.Path)
-		decomposed.add(norm.NFD.String(e.Path))
-		if info.IsDir() {
-			return compareEntry(s, e, root, e.Path)
-		}
-		return compareEntry(s, e, root, filepath.Base(path))
-	}}.below(m, m.Top())
-	if err != nil {
-		return err
-	}
-	found := pathSet{count: 1}
-	if info.IsDir() {
-		if found, err = pathsBelow(path); err != nil {
-			return err
-		}
-	}
-	if found.count != named.count {
-		return fmt.Errorf("%w: it names %d files, folders and links, and %s has %d", ErrMismatch, named.count, path, found.count)
-	}
-	// A disk that ignores case finds one file under two names, which would leave room in the count for another.
-	// Some disks list every name with its accents decomposed.
-	if info.IsDir() && found != named && found != decomposed {
-		return fmt.Errorf("%w: it names other paths than %s lists; the disk may ignore case, or have changed a spelling", ErrMismatch, path)
-	}
-	return nil
-}
-
-// A pathSet stands for some paths in any order, and can be compared with ==.
-type pathSet struct {
-	count int
-	sum   uint64 // of their hashes
-}
-
-// pathSeed is random, so that nobody can choose paths that give the sum of others.
-var pathSeed = maphash.MakeSeed()
-
-func (s *pathSet) add(path string) {
-	s.count++
-	s.sum += maphash.String(pathSeed, path)
-}
-
-func compareEntry(s source, e Entry, root *os.Root, name string) error {
-	path := filepath.Join(root.Name(), name)
-	info, err := root.Lstat(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %q is missing", ErrMismatch, path)
-	} else if err != nil {
-		return err
-	}
-	var same bool
-	switch kind := info.Mode().Type(); {
-	case e.Kind == Dir:
-		same = kind == fs.ModeDir
-	case e.Kind == Link && kind == fs.ModeSymlink:
-		var target string
-		target, err = root.Readlink(name)
-		same = target == e.Target
-	case e.Kind == File && kind.IsRegular():
-		var file *os.File
-		if file, _, err = openFile(root, name); err == nil {
-			defer file.Close()
-			same, err = s.matches(e, file)
-		}
-	}
-	if err == nil && !same {
-		return fmt.Errorf("%w: %q differs", ErrMismatch, path)
-	}
-	return err
-}
-
-// pathsBelow returns the things below dir that an archive would store, as the disk lists them.
-func pathsBelow(dir string) (paths pathSet, err error) {
-	tree, err := openTree(dir, nil)
-	if err != nil {
-		return paths, err
-	}
-	defer tree.root.Close()
-	err = tree.walk(func(_ *os.Root, info fs.FileInfo, at string) error {
-		if info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
-			paths.add(at)
-		}
-		return nil
-	})
-	return paths, err
 }

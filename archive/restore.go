@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unicode"
@@ -25,7 +26,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 )
@@ -35,16 +36,23 @@ type RestoreOptions struct {
 	// Path restores only this file, link or folder, in its usual place below the target.
 	// The folders that lead to it keep their permissions, and nothing in their place is replaced.
 	// One that leads to the top of the folder, or above it, is [client.ErrBadInput].
-	Path     string
+	Path string
+	// Sync also deletes what the folder does not have, and succeeds only if the target then matches it. It cannot go with Path.
+	// It is off because a target may have other files on purpose. Set it for a mirror.
+	Sync bool
+	// Overwrite replaces and deletes even what no revision has. It is off because that may be the only copy. See journal/restoring.md.
+	Overwrite bool
+
 	Progress *Progress
 }
 
-// Restore writes f into dir, which it makes if need be.
+// Restore writes f into dir, which it makes if need be. Only then, or with Sync, does dir get the permissions and time of the folder's top.
 //
 // What it has written survives a power cut once it returns.
-// A file that is already right is not fetched, so to resume, call it again.
-// One that differs is replaced whole or not at all, and files that f does not
-// name are left alone. Whatever f holds and whatever links dir holds, nothing
+// A file that is already right is not fetched, so to resume, call it again. A large file that was cut short
+// stays as a hidden draft, and the next call goes on from there.
+// One that differs is replaced whole or not at all, and only if some revision has its bytes at that path.
+// The others are kept, and named in a [KeptError]. Files that f does not name are left alone. Whatever f holds and whatever links dir holds, nothing
 // is written outside dir, nor more files, bytes, folders and links than f's manifest says.
 //
 // What the network cannot serve does not stop the rest. The error then names
@@ -60,6 +68,9 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	if below := path.Clean("./" + o.Path); o.Path != "" && (below == "." || !filepath.IsLocal(below)) {
 		return fmt.Errorf("%w: the path %q leads to nothing inside the folder; to restore all of it, give no path", client.ErrBadInput, o.Path)
 	}
+	if o.Sync && o.Path != "" {
+		return fmt.Errorf("%w: only a whole folder can be synced, so give no path", client.ErrBadInput)
+	}
 	if name := home.OwnName(dir, home.IsHome); name != "" {
 		return fmt.Errorf("%w: %s belongs to a home, which keeps its %s there; name another folder", client.ErrBadInput, dir, name)
 	}
@@ -67,7 +78,11 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	if err != nil {
 		return err
 	}
-	if err := makeTarget(dir); err != nil {
+	perm, top := fs.ModePerm, (*enteredDir)(nil)
+	if _, err := os.Stat(dir); f.own != nil && (o.Sync || errors.Is(err, fs.ErrNotExist)) {
+		perm, top = f.own.Perm|0o700, &enteredDir{perm: f.own.Perm, modified: f.own.Modified}
+	}
+	if err := makeTarget(dir, perm); err != nil {
 		return err
 	}
 	root, err := os.OpenRoot(dir)
@@ -75,17 +90,34 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		return err
 	}
 	defer root.Close()
-	r := &restorer{folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind)}
+	r := &restorer{RestoreOptions: o, folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind), leftovers: make(map[string][]string)}
+	if info, err := root.Stat("."); err == nil && top != nil && info.Mode()&0o700 != 0o700 {
+		_ = root.Chmod(".", info.Mode()|0o700) // an earlier sync has made it read-only
+	}
 	r.target = home.RealPath(dir)
 	r.targetIsHome = home.IsHome(r.target)
+	r.stored, r.spare, r.doubtful, r.pages = make(map[pathKey]Kind), make(map[string]fs.FileInfo), make(map[string]*local), NewCache(windowBytes)
 	r.network, r.hangUp = context.WithCancelCause(r.files.ctx)
 	defer r.hangUp(nil)
-	if err := r.files.finish(r.all(r.network, start)); err != nil {
+	if err = r.idle(r.all(r.network, start)); err == nil {
+		err = r.finishWaiting()
+	}
+	err = r.files.finish(err)
+	if len(r.kept.Paths) > 0 {
+		r.kept.Paths, r.missed = sortedSet(r.kept.Paths), append(r.missed, &r.kept)
+	}
+	if err != nil {
 		r.dirs = slices.DeleteFunc(r.dirs, func(d *enteredDir) bool { return !d.found })
-		r.finishDirs()
+		r.finishDirs(nil)
 		return errors.Join(append(r.missed, err)...)
 	}
-	r.finishDirs()
+	if !r.unlisted && !errors.Is(context.Cause(r.network), errNetworkGone) { // or else their files may not have had their turn
+		r.dropLeftovers()
+	}
+	if r.misses > 0 && top != nil { // the next run must be able to write there
+		top.perm |= 0o700
+	}
+	r.finishDirs(top)
 	if r.unset > 0 {
 		r.missed = append(r.missed, fmt.Errorf("%d files or folders are in place, but could not be given their permissions or times: %w", r.unset, r.firstUnset))
 	}
@@ -93,6 +125,12 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		return fmt.Errorf("%w\n%w, and %d files or folders are missing", errors.Join(r.missed...), errNetworkGone, r.misses)
 	} else if r.misses > 0 {
 		return fmt.Errorf("%w\n%d files or folders could not be had or put in place, and the rest are restored", errors.Join(r.missed...), r.misses)
+	} else if o.Sync && len(r.missed) == 0 {
+		if err := compare(f.source(ctx), &f.Manifest, dir); errors.Is(err, ErrMismatch) {
+			return fmt.Errorf("%s does not match the folder after the sync: %v", dir, err) // not wrapped: no proof is at fault
+		} else if err != nil {
+			return err
+		}
 	}
 	return errors.Join(r.missed...)
 }
@@ -106,16 +144,23 @@ var (
 )
 
 type restorer struct {
+	RestoreOptions
 	folder   *Folder
 	root     *os.Root
 	progress *Progress
 	files    transfers
+	running  sync.WaitGroup
+	failed   atomic.Pointer[error]
 	dirs     []*enteredDir
 	entered  map[pathKey]*enteredDir // dirs, each of which was a folder and no link
 	leftOut  map[pathKey]bool        // folders that could not be made, and those below them
 	claimed  map[[8]byte]Kind        // what came first at each path, by a short hash of its blurred form
 	pack     []Entry                 // files of one pack, which will be fetched once for them all
 	unlisted bool                    // a part of the index is missing, and with it perhaps the folders of later entries
+
+	stored map[pathKey]Kind // every entry, but only for Sync
+	pages  *Cache           // of the indexes of other revisions
+	asked  bool             // those have been asked about all that was waiting
 
 	target       string // the path of root
 	targetIsHome bool
@@ -131,6 +176,11 @@ type restorer struct {
 	answered time.Time  // when that last had an answer
 
 	mu          sync.Mutex
+	waiting     []Entry                // those that would take the place of something else
+	doubtful    map[string]*local      // what is in their way, and with Sync the extras
+	spare       map[string]fs.FileInfo // what may go, as it was when that was found out
+	kept        KeptError
+	leftovers   map[string][]string // abandoned drafts, by their stem
 	missed      []error
 	misses      int // also those that are not in missed
 	missedBytes int
@@ -160,8 +210,8 @@ func (d *enteredDir) path() string {
 	return strings.Join(names, "/")
 }
 
-// finishDirs comes last: writing in a folder changes its time, and it may be read-only.
-func (r *restorer) finishDirs() {
+// finishDirs comes last: writing in a folder changes its time, and it may be read-only. With no top, the target stays as it is.
+func (r *restorer) finishDirs(top *enteredDir) {
 	finish := func(path string, d *enteredDir) {
 		dir, err := r.root.Open(path)
 		if err == nil {
@@ -180,7 +230,7 @@ func (r *restorer) finishDirs() {
 	for _, d := range slices.Backward(r.dirs) {
 		finish(d.path(), d)
 	}
-	finish(".", nil)
+	finish(".", top)
 }
 
 // chmod is replaced by tests.
@@ -287,6 +337,9 @@ func (r *restorer) doWithoutDir(dir string, err error) error {
 
 func (r *restorer) entry(e Entry) error {
 	in := parent(e.Path)
+	if r.Sync {
+		r.stored[keyOf(e.Path)] = e.Kind
+	}
 	if r.unlisted {
 		if err := r.leadBlindly(in); err != nil {
 			return err
@@ -310,6 +363,8 @@ func (r *restorer) entry(e Entry) error {
 		return r.doWithout(err)
 	case e.Kind == Dir:
 		return r.doWithoutDir(e.Path, r.dir(e))
+	case e.Kind == Link && r.mustWait(e):
+		return nil
 	case e.Kind == Link:
 		if err = r.withRoom(func() error { return r.link(e) }); err != nil {
 			for _, key := range claims { // it is in nothing's way
@@ -317,10 +372,21 @@ func (r *restorer) entry(e Entry) error {
 			}
 		}
 		return r.doWithout(err)
+	}
+	return r.place(e)
+}
+
+// place starts to restore a file, or restores a link that has had to wait.
+func (r *restorer) place(e Entry) error {
+	switch {
+	case e.Kind == Link:
+		return r.doWithout(r.withRoom(func() error { return r.link(e) }))
 	case !e.packed || e.Size == 0:
-		return r.files.start(min(e.Size, windowBytes/3), func(context.Context) error {
+		return r.start(min(e.Size, windowBytes/3), func(context.Context) error {
 			if r.alreadyThere(e) {
 				r.progress.Done.Add(e.Size)
+				return nil
+			} else if r.mustWait(e) {
 				return nil
 			}
 			return r.doWithout(r.write(e, r.counting()))
@@ -457,17 +523,19 @@ func (r *restorer) startPack() error {
 	if r.pack = nil; len(files) == 0 {
 		return nil
 	}
-	return r.files.start(files[0].content.size, func(context.Context) error {
+	return r.start(files[0].content.size, func(context.Context) error {
 		arriving := &share{progress: r.progress}
+		var wanted []Entry
 		for _, e := range files {
-			arriving.size += e.Size
+			if r.alreadyThere(e) {
+				r.progress.Done.Add(e.Size)
+			} else if !r.mustWait(e) {
+				wanted, arriving.size = append(wanted, e), arriving.size+e.Size
+			}
 		}
 		pack := sync.OnceValues(func() ([]byte, error) { return r.chunk(files[0].content.ChunkID, arriving.advance) })
 		whole := true
-		for _, e := range files {
-			if r.alreadyThere(e) {
-				continue
-			}
+		for _, e := range wanted {
 			err := r.write(e, source{fetch: func(blob) ([]byte, error) { return pack() }})
 			if whole = whole && err == nil; r.doWithout(err) != nil {
 				return err
@@ -478,6 +546,33 @@ func (r *restorer) startPack() error {
 		}
 		return nil
 	})
+}
+
+// start is that of r.files, for idle to wait on.
+func (r *restorer) start(size int64, f func(context.Context) error) error {
+	r.running.Add(1)
+	err := r.files.start(size, func(ctx context.Context) error {
+		defer r.running.Done()
+		err := f(ctx)
+		if err != nil {
+			r.failed.CompareAndSwap(nil, &err)
+		}
+		return err
+	})
+	if err != nil {
+		r.running.Done()
+	}
+	return err
+}
+
+// idle waits until no file is under way, unless err is set, and returns any failure. More files can then be started.
+func (r *restorer) idle(err error) error {
+	if err != nil {
+		return err
+	} else if r.running.Wait(); r.failed.Load() != nil {
+		return *r.failed.Load()
+	}
+	return context.Cause(r.files.ctx)
 }
 
 // counting returns a source for a file that has chunks of its own, which shows their progress.
@@ -581,13 +676,15 @@ func (r *restorer) withRoom(f func() error) error {
 	}
 	r.room.Lock()
 	defer r.room.Unlock()
+	r.dropLeftovers()
 	return f()
 }
 
 // dir restores a folder, but nothing in it. A file or link in its place is removed, not followed.
 func (r *restorer) dir(e Entry) error {
-	if info, err := r.root.Lstat(e.Path); err == nil && !info.IsDir() {
-		if err := r.unlessProtected(e.Path, func() error { return r.root.Remove(e.Path) }); err != nil {
+	if l := r.look(e.Path); l != nil {
+		r.judge(map[string]*local{e.Path: l})
+		if err := r.clear(e.Path); err != nil {
 			return fmt.Errorf("restore %q: %w", e.Path, err)
 		}
 	}
@@ -654,16 +751,21 @@ func (r *restorer) takesDraft(name string) bool {
 	return err == nil && errors.Join(r.root.Remove(draft), file.Close()) == nil
 }
 
-// sweep clears up after restores that were killed in a folder, but leaves what the stored folder itself has.
+// sweep clears up after restores that were killed in a folder, but leaves what the stored folder itself has, and what may be resumed.
 func (r *restorer) sweep(dir string) {
 	sweep(r.root, dir, func(path string) bool {
 		e, err := r.folder.find(r.files.ctx, path)
-		return err != nil || e.Path == path
+		return err != nil || e.Path == path || r.setAside(path)
 	})
 }
 
 // install moves a draft to its real name, unless making it has failed.
-func (r *restorer) install(draft, name string, err error) error {
+func (r *restorer) install(draft string, e Entry, err error) error {
+	name := e.Path
+	if err == nil && !r.isSpare(e) {
+		r.keep(name)
+		return r.root.Remove(draft)
+	}
 	if err == nil {
 		if err = r.unlessProtected(name, func() error { return r.root.Rename(draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
 			err = errInTheWay // a folder, which may hold things that we do not have
@@ -730,36 +832,50 @@ func (r *restorer) link(e Entry) error {
 	}
 	draft := draftName(e.Path)
 	made := unfitIf(symlink(r.root, e.Target, draft), syscall.EPERM, syscall.ENAMETOOLONG, errors.ErrUnsupported)
-	if err := r.install(draft, e.Path, made); err != nil {
+	if err := r.install(draft, e, made); err != nil {
 		return err
+	} else if target, _ := r.root.Readlink(e.Path); target != e.Target { // something else was kept
+		return nil
 	}
 	return r.unlessRefused(setTime(r.root, e.Path, e.Modified))
 }
 
 func (r *restorer) write(e Entry, from source) error {
 	return r.withRoom(func() error {
-		out, draft, err := newDraft(r.root, e.Path)
+		out, draft, err := r.draftFor(e)
 		if err != nil {
 			return fmt.Errorf("restore %q: %w", e.Path, err)
 		}
-		err = r.install(draft, e.Path, unfitIf(r.fill(out, draft, e, from), syscall.EFBIG))
+		if err = unfitIf(r.fill(out, draft, e, from), syscall.EFBIG); r.isWorthKeeping(out, err) {
+			err = fmt.Errorf("restore %q: %w", e.Path, err)
+		} else {
+			err = r.install(draft, e, err)
+		}
 		return errors.Join(err, out.Close())
 	})
 }
 
 // fill gives a draft the bytes and attributes of e.
 func (r *restorer) fill(out *os.File, draft string, e Entry, from source) error {
-	w := sparseWriter{file: out}
-	for data, err := range from.file(e, 0, e.Size) {
+	had, sum, err := r.resume(out, e)
+	if err != nil {
+		return err
+	}
+	w := sparseWriter{file: out, size: had, written: had}
+	for data, err := range from.file(e, had, e.Size) {
 		if err == nil {
 			err = w.write(data)
 		}
 		if err != nil {
 			return err
 		}
-		r.progress.Moved.Add(int64(len(data)))
+		if r.progress.Moved.Add(int64(len(data))); had > 0 {
+			sum.Write(data)
+		}
 	}
-	if err := w.finish(); err != nil {
+	if had > 0 && e.hasDigest() && Digest(sum.Sum(nil)) != e.SHA256 { // a source checks only a file that it reads whole
+		return e.errDigest()
+	} else if err := w.finish(); err != nil {
 		return err
 	}
 	return errors.Join(r.setAttributes(out, draft, e.Perm, e.Modified), syncFile(out))

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -67,9 +66,6 @@ func TestAnotherProgramsKeyMakesNoHome(t *testing.T) {
 }
 
 func TestARestoreLeavesAHomesFilesAloneWhereNoKeyIsInSight(t *testing.T) {
-	if knownbug.Open(t, "archive-765", "(?s)floors is replaced.*log is replaced") {
-		return
-	}
 	a, _ := newArchive()
 	f, _ := add(t, a, treeOf(t, "floors", "log"), "tree")
 	keyless, peer, store := treeOf(t, "has-floors"), t.TempDir(), t.TempDir()

@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -41,6 +41,7 @@ func (c withdrawn) Get(ctx context.Context, name string, o client.GetOptions) (*
 
 // "If some chunks cannot be had, restore brings back the rest." That holds for a folder that was deleted by mistake too.
 func TestAnOldRevisionOfADeletedFolderIsRestoredAroundALostChunk(t *testing.T) {
+	slow.EvenIfShort(t)
 	a, m := newArchive()
 	dir, out := t.TempDir(), t.TempDir()
 	const files = 400
@@ -65,9 +66,10 @@ func TestAFolderWithAKilledRestoresLeftoverComesBackExactly(t *testing.T) {
 	film, leftover := noise(3<<20), fmt.Sprintf(".lanternpost-%.24s", proof.ContentRoot([]byte("film")))
 	write(t, dir+"/film", film)
 	write(t, dir+"/"+leftover, film[:1000])
-	f, _ := add(t, a, dir, "tree")
+	f, err := a.Add(t.Context(), dir, "tree", AddOptions{withDrafts: true})
+	check(t, err)
 	a.chunks = distant{m}
-	err := f.Restore(t.Context(), out, RestoreOptions{})
+	err = f.Restore(t.Context(), out, RestoreOptions{})
 	if got, _ := os.ReadFile(out + "/film"); err == nil && !bytes.Equal(got, film) {
 		t.Errorf("restore succeeded, and the film has %d bytes of %d", len(got), len(film))
 	}
@@ -402,7 +404,7 @@ func TestANameThatIsAnothersShortAliasDoesNotReplaceIt(t *testing.T) {
 		}
 
 		readDir = realList // now it is a name of its own, as on exFAT
-		check(t, f.Restore(t.Context(), out, RestoreOptions{}))
+		check(t, f.Restore(t.Context(), out, RestoreOptions{Overwrite: true}))
 		if got, want := snapshot(t, out), snapshot(t, dir); !maps.Equal(got, want) {
 			t.Errorf("restored %v, want %v", got, want)
 		}
@@ -489,7 +491,7 @@ func TestNothingGoesIntoAnUnlistedFolderThatCouldNotBeMade(t *testing.T) {
 		check(t, r.entry(e))
 	}
 	check(t, r.files.finish(nil))
-	r.finishDirs()
+	r.finishDirs(nil)
 	if got := slices.Sorted(maps.Keys(snapshot(t, out))); !slices.Equal(got, []string{"/" + alias, "/maps", "/maps/five"}) || len(r.missed) != 2 {
 		t.Errorf("it restores %v, and names %d things", got, len(r.missed))
 	}
@@ -531,7 +533,7 @@ func TestALinkThatIsRightIsNotMadeAgain(t *testing.T) {
 		t.Errorf("restored %v, want %v", got, want)
 	}
 	check(t, errors.Join(os.Remove(out+"/maps"), os.Symlink("elsewhere", out+"/maps")))
-	if err := f.Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, syscall.EACCES) {
+	if err := f.Restore(t.Context(), out, RestoreOptions{Overwrite: true}); !errors.Is(err, syscall.EACCES) {
 		t.Errorf("with a link that is wrong, it says: %v", err)
 	}
 }
@@ -745,9 +747,6 @@ func TestARestoreLeavesTheBitsThatAreNotStored(t *testing.T) {
 }
 
 func TestTheTopFoldersPermissionsComeBack(t *testing.T) {
-	if knownbug.Open(t, "archive-313", "the top comes back as") {
-		return
-	}
 	a, _ := newArchive()
 	dir, out := treeOf(t, "page"), t.TempDir()+"/copy"
 	check(t, os.Chmod(dir, 0o701))
@@ -756,5 +755,15 @@ func TestTheTopFoldersPermissionsComeBack(t *testing.T) {
 	info, err := os.Stat(out)
 	if check(t, err); info.Mode().Perm() != 0o701 {
 		t.Errorf("the top comes back as %v", info.Mode())
+	}
+	original, err := os.Stat(dir)
+	if check(t, err); !info.ModTime().Equal(original.ModTime()) {
+		t.Errorf("its time comes back as %v", info.ModTime())
+	}
+	for sync, want := range map[bool]fs.FileMode{false: 0o750, true: 0o701} {
+		check(t, errors.Join(os.Chmod(out, 0o750), f.Restore(t.Context(), out, RestoreOptions{Sync: sync})))
+		if info, _ := os.Stat(out); info.Mode().Perm() != want {
+			t.Errorf("a target that was there becomes %v, with sync %v", info.Mode(), sync)
+		}
 	}
 }

@@ -94,8 +94,9 @@ func TestAnAddThatARivalHasBuiltOnReportsNoConflict(t *testing.T) {
 func TestFoldersDoubtsAListThatIsForked(t *testing.T) {
 	a, m := newArchive()
 	add(t, a, treeOf(t, "page"), "tree")
+	m.save(firstVolume, "tree", 1)
 	for _, forked := range []bool{false, true} {
-		m.revisions[catalogueName][0].Anchored, m.revisions[catalogueName][0].Forked = true, forked
+		m.revisions[firstVolume][0].Forked = forked
 		if _, doubtful, err := a.Folders(t.Context()); err != nil || doubtful != forked {
 			t.Errorf("the list is forked (%v): doubtful is %v, %v", forked, doubtful, err)
 		}

@@ -26,21 +26,23 @@ type fileState struct {
 // So those are a state that the file has had. Two equal readings do not show that, since bytes can go back and forth.
 //
 // The watch is kept during this reading alone, which waits for no network, because it can hold up a program that wants to write.
-func confirmContent(ctx context.Context, file *os.File, e *Entry, mapped *mappings) error {
+// Stampable says that any later change will move the file's times.
+func confirmContent(ctx context.Context, file *os.File, e *Entry, mapped *mappings) (stampable bool, _ error) {
 	w, err := beginWatch(file, mapped)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer w.end()
 	before, err := w.state()
 	if err != nil {
-		return err
+		return false, err
 	}
 	step := fineTimeStep
 	if before.changed.Nanosecond() == 0 {
 		step = coarseTimeStep
 	}
-	if age := time.Since(before.changed); age.Abs() < step && !w.excludesWriters() {
+	age := time.Since(before.changed)
+	if age.Abs() < step && !w.excludesWriters() {
 		time.Sleep(min(step-age, step))
 	}
 	hash, again := sha256.New(), io.NewSectionReader(file, 0, e.Size)
@@ -49,18 +51,18 @@ func confirmContent(ctx context.Context, file *os.File, e *Entry, mapped *mappin
 		err = cmp.Or(err, context.Cause(ctx))
 	}
 	if err != nil && err != io.EOF {
-		return err
+		return false, err
 	}
 	after, err := w.state()
 	if err != nil {
-		return err
+		return false, err
 	}
 	if w.disturbed() || after != before || after.size != e.Size || !after.modified.Equal(e.Modified) || Digest(hash.Sum(nil)) != e.SHA256 {
-		return errChanged(file)
+		return false, errChanged(file)
 	}
-	return nil
+	return age > step && w.willShowChanges(age), nil
 }
 
-func errChanged(file *os.File) error {
+func errChanged(file interface{ Name() string }) error {
 	return fmt.Errorf("%s changed while it was being read, so no revision was saved; wait until it is still, or exclude it", file.Name())
 }

@@ -37,8 +37,11 @@ func beginWatch(file *os.File, mapped *mappings) (*watch, error) {
 	needsSearch := mayBeInMemory && changedSinceBoot(w.fd)
 	const unsure = "and on this file system nothing would show a change while it is read, so no revision was saved"
 	switch {
-	case w.inMemory() && !w.leased && refusal != unix.EAGAIN, needsSearch && refusal == unix.EACCES: // no search would see its owner's programs
+	case w.inMemory() && !w.leased && refusal != unix.EAGAIN:
 		return nil, fmt.Errorf("%s cannot be kept from writers (%v), %s; run this as its owner, or add a copy", w.name, refusal, unsure)
+	case needsSearch && os.Geteuid() != 0: // only root can see every program's mappings
+		w.end()
+		return nil, fmt.Errorf("%s lies on an overlay in memory, %s; run this as root, or add a copy from a disk or a tmpfs", w.name, unsure)
 	case (w.inMemory() || mayBeInMemory) && refusal == unix.EAGAIN, needsSearch && mapped.has(w.fd, w.leased):
 		w.end()
 		return nil, fmt.Errorf("a program has %s open for writing, %s; stop that program, or exclude the file", w.name, unsure)

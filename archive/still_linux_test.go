@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -230,8 +229,6 @@ func TestAnOwnerNoticesAnotherUsersMappingOnAnOverlayInMemory(t *testing.T) {
 		if _, err := beginWatch(os.Stdin, new(mappings)); err == nil {
 			t.Error("the mapped file passes for still")
 		}
-		return
-	} else if knownbug.Open(t, "archive-766", "the mapped file passes for still") {
 		return
 	}
 	path := overlayIn(t, onFileSystem(t, "/dev/shm", unix.TMPFS_MAGIC)) + "/flags"

@@ -2,11 +2,6 @@ package archive
 
 import (
 	"io/fs"
-	"slices"
-	"strings"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // Unkept is what a tree has and the format has no place for.
@@ -35,21 +30,16 @@ type unkeptFinder struct {
 
 // look takes something that lies at onDisk, and is to be stored at a path.
 func (f *unkeptFinder) look(onDisk string, info fs.FileInfo, at string) {
-	if s, ok := info.Sys().(*syscall.Stat_t); ok && s.Nlink > 1 && info.Mode().IsRegular() {
+	if file, linked := hardLinked(onDisk, info); linked {
 		if f.linked == nil {
 			f.linked = make(map[[2]uint64]bool)
 		}
-		file := [2]uint64{uint64(s.Dev), s.Ino}
 		if f.linked[file] {
 			f.HardLinks.add(at)
 		}
 		f.linked[file] = true
 	}
-	var names [256]byte
-	n, err := unix.Llistxattr(onDisk, names[:])
-	// Where SELinux runs, every file has its label, which the system gives anew.
-	owners := func(name string) bool { return name != "" && name != "security.selinux" }
-	if err == unix.ERANGE || err == nil && slices.ContainsFunc(strings.Split(string(names[:n]), "\x00"), owners) {
+	if hasAttributes(onDisk) {
 		f.Attributes.add(at)
 	}
 }

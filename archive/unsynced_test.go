@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // unsynced is a collection in which the first write of one name is cut short, and its members are still syncing it.
@@ -36,7 +37,7 @@ func (c unsynced) Get(ctx context.Context, name string, o client.GetOptions) (*c
 }
 
 func TestAnAddDoesNotRelyOnAWriteThatAwaitsItsSync(t *testing.T) {
-	for _, name := range []string{"tree", catalogueName} {
+	for _, name := range []string{"tree", labelsOf(proof.Key{}, "tree")[0]} {
 		a, m := newArchive()
 		c := unsynced{m, name}
 		a.blocks, a.chunks = c, c
@@ -44,8 +45,12 @@ func TestAnAddDoesNotRelyOnAWriteThatAwaitsItsSync(t *testing.T) {
 		if err == nil {
 			err = f.Unlisted
 		}
-		if err != nil || c.writes() != 2 {
-			t.Errorf("%s: written %d times, want 2: %v", name, c.writes(), err)
+		writes := c.writes()
+		if name != "tree" { // a label is written again under its next name
+			writes += unsynced{m, labelsOf(proof.Key{}, "tree")[1]}.writes()
+		}
+		if err != nil || writes != 2 {
+			t.Errorf("%s: written %d times, want 2: %v", name, writes, err)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"iter"
 	"os"
 	"slices"
@@ -192,6 +193,12 @@ func vectors(t testing.TB) (all []vector) {
 	add("one small file", "none", oneFile(3, packs("one"), small("f", "one")))
 	add("three levels, with one of everything", "none", tree)
 
+	withTop := func(perm fs.FileMode) []byte {
+		return (&Manifest{Counts: whole, space: testSpace, root: root, own: &Entry{Perm: perm, Modified: time.Unix(1_700_000_000, 5)}}).encode()
+	}
+	add("version 4, with the top's permissions and time", "none", withTop(0o750))
+	add("version 4 without those", "index", slices.Concat([]byte("LPA\x04"), tree[4:]))
+	add("the sticky bit on the top", "index", withTop(0o1777))
 	add("version 2", "index", slices.Concat([]byte("LPA\x02"), tree[4:]))
 	add("a byte after the manifest", "index", append(slices.Clone(tree), 0))
 	add("a title that is not UTF-8", "index", (&Manifest{Title: "\xff", space: testSpace, root: new(page)}).encode())

@@ -33,6 +33,14 @@ type treeWriter struct {
 	pack   []byte
 	levels []*openPage
 	buffer [smallFileBytes + 1]byte
+
+	// These are for files that need not be read.
+	stamps *stamps
+	reuse  func(stampedChunk) (blob, error) // stands in for save
+	reread func(Entry, io.Writer) error     // gives a small file after all, if its pack has changed
+	unread []Entry                          // in the pack, which has room for them at their offsets
+	hashes []byte                           // of all the files in the pack
+	cut    []stampedChunk                   // of the last file that was read
 }
 
 type openPage struct {
@@ -43,14 +51,46 @@ type openPage struct {
 }
 
 func newTreeWriter(save sink) *treeWriter {
-	return &treeWriter{save: save, large: blobWriter{save: save}, levels: []*openPage{{}}}
+	w := &treeWriter{save: save, levels: []*openPage{{}}}
+	w.large.save = func(chunk []byte, isContent bool) (blob, error) {
+		b, err := save(chunk, isContent)
+		if isContent && w.stamps != nil {
+			w.cut = append(w.cut, stampedChunk{b.size, b.Hash})
+		}
+		return b, err
+	}
+	return w
 }
 
 // add writes an entry, with its content if it is a file. It fills in the file's size and hash.
 func (w *treeWriter) add(e *Entry, content io.Reader) error {
+	w.cut = nil
+	return w.enter(e, func() error { return w.addContent(e, content) })
+}
+
+// addStamped is add for a file whose size is set, and whose hashes a stamp has.
+func (w *treeWriter) addStamped(e *Entry, s *stamp) error {
+	return w.enter(e, func() (err error) {
+		if e.SHA256 = s.SHA256; e.Size <= smallFileBytes {
+			w.unread = append(w.unread, Entry{Path: e.Path, Size: e.Size, SHA256: e.SHA256, offset: int64(len(w.pack))})
+			return w.addToPack(e, w.buffer[:e.Size])
+		}
+		for _, c := range s.Chunks {
+			if b, err := w.reuse(c); err != nil {
+				return err
+			} else if err := w.large.push(0, b); err != nil {
+				return err
+			}
+		}
+		e.content, err = w.large.finish()
+		return err
+	})
+}
+
+func (w *treeWriter) enter(e *Entry, addContent func() error) error {
 	leaf, err := w.open(0)
 	if err == nil && e.Kind == File {
-		err = w.addContent(e, content)
+		err = addContent()
 	}
 	if err != nil {
 		return err
@@ -76,22 +116,45 @@ func (w *treeWriter) addContent(e *Entry, content io.Reader) error {
 	} else if err != io.EOF && err != io.ErrUnexpectedEOF {
 		return err
 	}
-	e.packed, e.Size, e.SHA256 = true, int64(n), sha256.Sum256(w.buffer[:n])
-	w.pack = append(w.pack, w.buffer[:n]...)
-	if lot := proof.ContentRoot([]byte(e.Path)); int(binary.BigEndian.Uint32(lot[maxPageLevel+1:])%meanPackBytes) < n || len(w.pack) >= fullPackBytes {
+	e.Size, e.SHA256 = int64(n), sha256.Sum256(w.buffer[:n])
+	return w.addToPack(e, w.buffer[:n])
+}
+
+func (w *treeWriter) addToPack(e *Entry, content []byte) error {
+	e.packed, w.pack, w.hashes = true, append(w.pack, content...), append(w.hashes, e.SHA256[:]...)
+	if lot := proof.ContentRoot([]byte(e.Path)); int(binary.BigEndian.Uint32(lot[maxPageLevel+1:])%meanPackBytes) < len(content) || len(w.pack) >= fullPackBytes {
 		return w.endPack()
 	}
 	return nil
 }
 
 func (w *treeWriter) endPack() error {
+	defer func() { w.unread, w.hashes = nil, w.hashes[:0] }()
 	if len(w.pack) == 0 {
 		return nil
 	}
-	b, err := w.save(w.pack, true)
+	b, err := w.savePack()
 	leaf := w.levels[0]
 	w.pack, leaf.packs, leaf.bytes = w.pack[:0], append(leaf.packs, b), leaf.bytes+len(codec.Encode(&b))
 	return err
+}
+
+func (w *treeWriter) savePack() (blob, error) {
+	if s := w.stamps.pack(w.hashes); s != nil {
+		return w.reuse(s.Chunks[0])
+	}
+	for _, e := range w.unread {
+		var content bytes.Buffer
+		if err := w.reread(e, &content); err != nil {
+			return blob{}, err
+		} else if sha256.Sum256(content.Bytes()) != e.SHA256 {
+			return blob{}, errChanged(e)
+		}
+		copy(w.pack[e.offset:], content.Bytes())
+	}
+	b, err := w.save(w.pack, true)
+	w.stamps.note(stamp{Chunks: []stampedChunk{{b.size, b.Hash}}}, string(w.hashes))
+	return b, err
 }
 
 // grow counts an item that has been appended to p, and decides whether it is the last.

@@ -44,7 +44,8 @@ var (
 type call struct {
 	network *Network
 	link    *rpc.Line
-	caller  rpc.Caller
+	watched rpc.Caller
+	caller  rpc.Caller // that, as the configuration wraps it
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 
@@ -68,7 +69,8 @@ type call struct {
 func (n *Network) newCall(ctx context.Context) *call {
 	c := &call{network: n, deadline: flow.NewDeadline(time.Now(), DefaultTimeout)}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
-	c.caller = n.wrap(n.node.Watched(c.ctx, c.progress))
+	c.watched = n.node.Watched(c.ctx, c.progress)
+	c.caller = n.wrap(c.watched)
 	c.link = rpc.NewLink(c.ctx, c)
 	if _, bounded := ctx.Deadline(); !bounded {
 		c.mu.Lock()
@@ -114,6 +116,9 @@ func (c *call) Go(to proof.Contact, request wire.Message, timeout time.Duration,
 		done(reply, err)
 	})
 }
+
+// Withdraw implements [rpc.Withdrawer].
+func (c *call) Withdraw(request wire.Message) { rpc.Withdraw(c.watched, request) }
 
 // lacksAnswers reports whether some node has yet to answer the call, or could not be reached.
 func (c *call) lacksAnswers() bool { return c.link.Waiting() > 0 || c.missed.Load() }

@@ -1,86 +1,66 @@
 package client
 
-import (
-	"errors"
-	"fmt"
-	"strings"
+import "lanternpost.org/lanternpost/internal/protocol/client/quorum/tally"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
-)
-
-// A Caveat is the error of a read whose answer is proven, but is not known to be all that was asked for.
+// A Caveat is the error of a call whose answer is proven, but is not known to be all that was asked for.
 // Alone among errors it comes beside the answer, so that a caller who has not thought about it takes
-// the read for a failure, and one who has can go on:
+// the call for a failure, and one who has can go on:
 //
 //	block, err := c.Get(ctx, "atlas", client.GetOptions{})
 //	if caveat, ok := errors.AsType[client.Caveat](err); ok && !caveat.Forked {
 //		err = nil // an old atlas is better than none
 //	}
 //
-// A client from [Client.AllowCaveats] never returns one.
-type Caveat struct {
-	Unconfirmed bool // too few members have confirmed that there is nothing newer, or that a list lacks nothing; or see [Block.Unsure]
-	Gap         bool // see [Block.Gap] and [Block.ListGap]
-	Forked      bool // another proposal is proven at the same revision
-	Unanchored  bool // see [Block.Unanchored]; a proof that is only too young for a stamp is no caveat
-}
+// A client from [Client.AllowCaveats] never returns one. Its fields are all booleans:
+//
+//	Unconfirmed  too few members have confirmed that there is nothing newer, or that a list lacks nothing; or see [Block.Unsure]
+//	Gap          see [Block.Gap] and [Block.ListGap]
+//	Forked       another proposal is proven at the same revision
+//	Unanchored   see [Block.Unanchored]; a proof that is only too young for a stamp is no caveat
+//	Undated      a write is saved, but so late that it may miss its stamp
+//	Unlisted     a folder is saved, but the list of folders may lack it
+//
+// Err returns it as an error, or nil if no field is set. And joins two. Explain puts it into sentences about a subject.
+// Qualify adds its marks to an error that was drawn from the answer, for [CaveatOf] to find.
+type Caveat = tally.Caveat
 
-func (c Caveat) Error() string {
-	var doubts []string
-	for _, doubt := range []struct {
-		holds bool
-		text  string
-	}{{c.Unconfirmed, "is unconfirmed"}, {c.Gap, "has a gap"}, {c.Forked, "is forked"}, {c.Unanchored, "is unanchored"}} {
-		if doubt.holds {
-			doubts = append(doubts, doubt.text)
-		}
-	}
-	return fmt.Sprintf("the answer is proven, but it %s", strings.Join(doubts, " and "))
-}
+// Doubts returns what is not known about b as the answer to the call that returned it.
+func (b *Block) Doubts() Caveat { return b.marks(b.call).Caveat() }
 
-// And returns the caveat of an answer that is made of two.
-func (c Caveat) And(other Caveat) Caveat {
-	return Caveat{c.Unconfirmed || other.Unconfirmed, c.Gap || other.Gap, c.Forked || other.Forked, c.Unanchored || other.Unanchored}
-}
-
-// Err returns c as an error, or nil if there is nothing to beware of.
-func (c Caveat) Err() error {
-	if c == (Caveat{}) {
-		return nil
-	}
-	return c
-}
-
-// Caveat returns what is not known about b as the answer to a read with these options.
+// Caveat is [Block.Doubts] for a block that is to stand as the answer to a read with these options.
 // A read that asks for one revision, or for any, needs no confirmation that it is the newest.
 func (b *Block) Caveat(o GetOptions) Caveat {
-	mayBeOld := o.Revision.IsZero() && !b.Fresh && !(b.Gap && b.Settled)
-	return Caveat{Unconfirmed: (mayBeOld || b.Unsure) && !o.AnyHolder, Gap: b.Gap, Forked: b.Forked, Unanchored: b.Unanchored()}
+	q := tally.Question{Revision: o.Revision, AnyHolder: o.AnyHolder}
+	return b.marks(q.Call()).Caveat()
 }
 
-// Qualify adds to err, if it is set, the marks of what it was drawn from, so that [CaveatOf] finds them.
-func (c Caveat) Qualify(err error) error {
-	if err != nil && c.Gap && !errors.Is(err, ErrGap) {
-		err = fmt.Errorf("%w; %w", err, ErrGap)
+func (b *Block) marks(call tally.Call) tally.Marks {
+	return tally.Marks{
+		Call: call, Fresh: b.Fresh, Settled: b.Settled, Unsure: b.Unsure, Gap: b.Gap, Forked: b.Forked, Undated: b.Undated, Unanchored: b.Unanchored(),
 	}
-	return quorum.WithMarks(err, c.Forked, c.Unanchored)
+}
+
+// blockOf returns the tally's result in the form that callers see.
+func blockOf(r tally.Result, byNumber bool) *Block {
+	b := newBlock(r.Verified, r.Call)
+	b.Data, b.Kept, b.Fresh, b.Unsure, b.Gap, b.Forked = r.Bytes, r.Kept, r.Fresh, r.Unsure, r.Gap, r.Forked
+	b.Settled = r.Settled && (r.Fresh || !byNumber) // members who are asked about one revision say nothing of newer ones
+	return b
 }
 
 // CaveatOf returns the marks on a call that has failed. An "absent" that has any may be hiding a saved write.
-func CaveatOf(err error) Caveat {
-	return Caveat{Gap: errors.Is(err, ErrGap), Forked: errors.Is(err, ErrForked), Unanchored: errors.Is(err, ErrUnanchored)}
-}
+func CaveatOf(err error) Caveat { return tally.CaveatOf(err) }
 
 // LogCaveat returns what is not known about a list from [Client.Log].
 func LogCaveat(log []*Block) Caveat {
 	caveat := Caveat{Unconfirmed: !log[0].Settled, Gap: log[0].ListGap}
 	for _, b := range log {
-		caveat = caveat.And(b.Caveat(GetOptions{Revision: b.Revision}))
+		caveat = caveat.And(b.Doubts())
 	}
 	return caveat
 }
 
-// AllowCaveats returns a client like c whose reads return no [Caveat] as an error.
+// AllowCaveats returns a client like c whose calls return no [Caveat] as an error.
 // It is for callers that look at each answer's own fields, or pass them on.
 func (c *Client) AllowCaveats() *Client {
 	other := *c
@@ -94,4 +74,12 @@ func (c *Client) Heed(caveat Caveat) error {
 		return nil
 	}
 	return caveat.Err()
+}
+
+// heeded returns the outcome of a write, with its caveat as the error if it is saved.
+func (c *Client) heeded(saved *Block, err error) (*Block, error) {
+	if err != nil {
+		return nil, err
+	}
+	return saved, c.Heed(saved.Doubts())
 }

@@ -21,7 +21,8 @@ import (
 	"log/slog"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum/tally"
 	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
@@ -41,7 +42,7 @@ var (
 	ErrGap = quorum.ErrGap
 	// ErrUnanchored and ErrForked come with an error that rests on a revision with
 	// that mark, as ErrAbsent rests on a tombstone or an order to prune. See [CaveatOf].
-	ErrUnanchored, ErrForked = quorum.ErrUnanchored, quorum.ErrForked
+	ErrUnanchored, ErrForked = tally.ErrUnanchored, tally.ErrForked
 	// ErrNoRevision reports that the revision asked for is not there. It is also ErrAbsent.
 	ErrNoRevision = quorum.ErrNoRevision
 	// ErrDeleted comes with ErrAbsent or ErrRefused if the read found a tombstone.
@@ -115,11 +116,15 @@ func open(dir string, cacheBytes int, timeout time.Duration) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	inherited, grant, err := home.Collection(dir)
+	if err != nil {
+		return nil, err
+	}
 	f, err := home.OpenFloors(dir, timeout)
 	if err != nil {
 		return nil, err
 	}
-	n, err := Dial(Config{Genesis: genesis, RouteCache: home.RoutesPath(dir), CacheBytes: cacheBytes})
+	n, err := Dial(Config{Genesis: genesis, RouteCache: home.RoutesPath(dir), CacheBytes: cacheBytes, OutlastStalls: true})
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -128,6 +133,9 @@ func open(dir string, cacheBytes int, timeout time.Duration) (*Client, error) {
 		return nil, errors.Join(err, n.Close(), f.Close())
 	}
 	c := n.Client(writer, f)
+	if grant != nil {
+		c.collection, c.grant = inherited, grant
+	}
 	c.close = func() error {
 		var err error
 		if g := n.Genesis(); len(g.Successions) > len(genesis.Successions) {
@@ -152,6 +160,14 @@ func (c *Client) Network() *Network { return c.network }
 
 // Collection returns the collection that c reads and writes.
 func (c *Client) Collection() proof.Key { return c.collection }
+
+// Key returns the key that the client signs with, or zero if it has none.
+func (c *Client) Key() (key proof.Key) {
+	if !c.writer.IsZero() {
+		key = c.writer.Key()
+	}
+	return key
+}
 
 // In returns a client like c, with the same floors, for another collection.
 func (c *Client) In(collection proof.Key) *Client {
@@ -210,24 +226,26 @@ type Block struct {
 	// lacks, older ones too. Writing the block again does not end that, but pruning all that is from before the gap does.
 	ListGap bool
 
-	// Unsure means that too few members have answered to rule out that an Undated revision
-	// has missed its stamp or, in a read of a named revision, that it has been pruned.
+	// Unsure means that the members who have answered do not settle whether an Undated revision
+	// has missed its stamp or, in a read of a named revision, whether it has been pruned.
 	Unsure bool
 
 	// Kept means that more members than can be lying say that they hold it. A proof
 	// alone does not show that: its write may have been cut short, or its bytes lost.
 	// In a read with NoBytes and no PeekBytes, they also say that they have synced it.
 	Kept bool
+
+	call tally.Call
 }
 
 // Unanchored reports whether the revision has missed its stamp, so that its writer and former members could have backdated it.
 func (b *Block) Unanchored() bool { return !b.Anchored && !b.Undated }
 
-func newBlock(v proof.Verified) *Block {
+func newBlock(v proof.Verified, call tally.Call) *Block {
 	p := &v.Proof().Proposal
 	return &Block{
 		Revision: p.Revision, Size: int(p.Size), Proof: v.Proof(),
-		Anchored: v.Verdict() == proof.Anchored, Undated: v.Verdict() == proof.Undated, Deleted: p.Deleted,
+		Anchored: v.Verdict() == proof.Anchored, Undated: v.Verdict() == proof.Undated, Deleted: p.Deleted, call: call,
 	}
 }
 

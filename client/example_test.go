@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
@@ -44,4 +45,22 @@ func Example() {
 	// rival copy: saved false, conflict true
 	// read fair copy
 	// read first draft
+}
+
+func ExampleClient_Watch() {
+	c, err := client.Open(os.Getenv("LANTERNPOST_HOME"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	for change, err := range c.Watch(context.Background(), "wiki/") {
+		if _, late := errors.AsType[client.Caveat](err); late {
+			log.Print(err) // some changes may come late
+		} else if err != nil {
+			log.Fatal(err)
+		} else {
+			fmt.Println(change.Name, change.Revision, change.Deleted)
+		}
+	}
 }

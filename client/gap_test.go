@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/protocol/catalogue"
+	"lanternpost.org/lanternpost/internal/protocol/client/catalogue"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -20,8 +20,13 @@ func TestAPageHasAGapIfAnyCohortHasOne(t *testing.T) {
 				}
 				s.take(proof.Prefix{}, route, catalogue.Page{Confirmed: true, Heard: 7})
 			}
-			if s.caveat != (Caveat{Gap: gap != proof.Gap{}}) {
-				t.Errorf("with the gap of cohort %d %s, the page has %+v", place, name, s.caveat)
+			if s.caveat != (Caveat{Gap: gap.From != 0}) || s.writtenOffTo != gap.To {
+				t.Errorf("with the gap of cohort %d %s, the page has %#v, and gaps up to %d", place, name, s.caveat, s.writtenOffTo)
+			}
+			for accepted := range proof.Term(7) {
+				if got := s.doubtsAfter(accepted); got != (Caveat{Gap: gap.From != 0 || accepted < gap.To}) {
+					t.Errorf("with the gap of cohort %d %s, and gaps accepted up to %d, the page has %#v", place, name, accepted, got)
+				}
 			}
 		}
 	}

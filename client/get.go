@@ -8,7 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum/tally"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -32,15 +33,35 @@ type GetOptions struct {
 	// It saves the wait for a quorum, a gain that was not measured by itself. It is off because it may return an old revision of a
 	// block that does change. Set it for content that is checked by its hash, as a folder's chunks are. See journal/archive.md.
 	AnyHolder bool
+	// Hidden lets Revision be one that an order to prune hides. It gains no speed. It is off because the owner has asked for that revision
+	// to go. Set it to see what a cancel would bring back, or for content that something else still names. See journal/retention.md.
+	Hidden bool
+	// WithDeleted returns a tombstone as any other revision. That saves a call of Log where a write is to follow it.
+	// It is off because a deleted block is absent. See journal/s3.md.
+	WithDeleted bool
 
 	// Progress, if set, is told about how many more bytes have come while a slow read runs. It must not block.
 	Progress func(bytes int)
 }
 
 // A Tombstone is ErrDeleted, with the revision that deleted the block.
-type Tombstone struct{ Revision proof.Revision }
+type Tombstone struct {
+	Revision proof.Revision
+	Repeats  bool // the block was deleted before, and this revision only prunes or erases it, or cancels such an order
+}
 
-func (t Tombstone) Error() string { return fmt.Sprintf("%v at revision %v", ErrDeleted, t.Revision) }
+func tombstoneOf(b *Block) Tombstone {
+	p := &b.Proof.Proposal
+	return Tombstone{b.Revision, p.IsOrder() && !p.HideBelow.After(p.Parent)}
+}
+
+func (t Tombstone) Error() string {
+	if t.Repeats {
+		return fmt.Sprintf("%v before revision %v, which is a later order about its history", ErrDeleted, t.Revision)
+	}
+	return fmt.Sprintf("%v at revision %v", ErrDeleted, t.Revision)
+}
+
 func (t Tombstone) Unwrap() error { return ErrDeleted }
 
 // An unkept wraps a Tombstone that is not [Block.Kept].
@@ -56,11 +77,13 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	if err != nil {
 		return nil, err
 	}
+	var pruned error // if this client has seen an order to prune the revision
 	if !o.Revision.IsZero() && !o.Strict {
-		if pruned, err := c.knownPrunes(id); err != nil {
+		known, err := c.knownPrunes(id)
+		if err != nil {
 			return nil, err
-		} else if err := pruned.absence(o.Revision); err != nil {
-			return nil, err
+		} else if pruned = known.absence(o.Revision); pruned != nil && !CaveatOf(pruned).Unconfirmed { // or the members may know more by now
+			return nil, pruned
 		}
 	}
 	read := quorum.Read{Block: id, Revision: o.Revision, Floor: floor, Strict: o.Strict, NoBytes: o.NoBytes, PeekBytes: o.PeekBytes, AnyHolder: o.AnyHolder && !o.Strict}
@@ -82,21 +105,39 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 	}
 	link := call.link
 	read.Patient, read.InLine = call.patient(), func(since time.Time) { call.progress(since, 0) }
-	read.StewardsDown = c.network.stewardsDown(&id)
+	read.StewardsDown, read.OutlastStall = c.network.stewardsDown(&id), c.network.config.OutlastStalls
 	defer c.network.diagnose(ctx, &id)(&err)
 	reading, err := c.network.quorum.Read(renewableLink{link, call}, read)
 	if err != nil {
 		return nil, err
 	}
-	size = len(reading.Bytes)
-	block := newBlock(reading.Verified)
-	block.Data, block.Fresh, block.Forked, block.Kept = reading.Bytes, reading.Fresh, reading.Forked, reading.Kept
-	block.Gap, block.Settled = reading.Gap, reading.Settled && (o.Revision.IsZero() || reading.Fresh)
-	block.Unsure = reading.Unsure
+	if pruned != nil {
+		return nil, pruned
+	}
+	block := blockOf(reading.Result, !o.Revision.IsZero())
+	var hidden proof.Revision
+	if !o.Revision.IsZero() && !o.Hidden {
+		if hidden, err = c.knownHiding(id); err != nil {
+			return nil, err
+		}
+	}
+	if reading.MayBeHidden && !o.Hidden || hidden.After(o.Revision) {
+		log, _, err := c.network.quorum.Log(renewableLink{link, call}, id, proof.Revision{})
+		unconfirmed := errors.Is(err, quorum.ErrUnconfirmed) // it may lack the order, or its cancel
+		if err != nil && !unconfirmed {
+			return nil, err
+		} else if hidden, err = c.hiddenBelow(id, log, !unconfirmed); err != nil {
+			return nil, err
+		} else if hidden.After(o.Revision) {
+			return nil, Caveat{Unconfirmed: unconfirmed}.Qualify(ErrNoRevision)
+		}
+		block.Unsure = block.Unsure || unconfirmed
+	}
+	size = len(block.Data)
 	if newest && (read.Have == nil || block.Proof != &read.Have.Proof) {
 		c.network.memory.keep(id, block)
 	}
-	if reading.Unfinished() {
+	if reading.Unfinished() && !reading.MayBeHidden {
 		c.network.linger(link, reading.Repair)
 	}
 	if block.Revision.After(floor) {
@@ -108,16 +149,17 @@ func (c *Client) Get(ctx context.Context, name string, o GetOptions) (_ *Block, 
 		return nil, err
 	}
 	switch {
+	case o.WithDeleted:
 	case block.Deleted && (reading.Settled || !o.Revision.IsZero()):
-		var deleted error = Tombstone{block.Revision}
+		var deleted error = tombstoneOf(block)
 		if !block.Kept {
 			deleted = unkept{deleted}
 		}
 		return nil, reading.Qualify(fmt.Errorf("%w: %w", ErrAbsent, deleted))
 	case block.Deleted:
-		return nil, reading.Qualify(fmt.Errorf("%w: %w, but that is not confirmed", ErrRefused, Tombstone{block.Revision}))
+		return nil, reading.Qualify(fmt.Errorf("%w: %w, but that is not confirmed", ErrRefused, tombstoneOf(block)))
 	}
-	return block, c.Heed(block.Caveat(o))
+	return block, c.Heed(block.Doubts())
 }
 
 // Log returns every revision of a block that any member can prove, newest first. If the error is a [Caveat], the list is returned too.
@@ -135,6 +177,8 @@ type LogOptions struct {
 	// Long, if set, is called once a history has turned out to be longer than a page, and before more of it
 	// is fetched. It may wait for memory, but must return when ctx ends, which it does after a while without progress.
 	Long func(ctx context.Context)
+	// Hidden lists the revisions that an order to prune hides, too. See [GetOptions.Hidden].
+	Hidden bool
 }
 
 // A pagingLink is renewed for each page that more will follow.
@@ -151,35 +195,55 @@ func (l pagingLink) Renew() {
 // LogWith is [Client.Log] with options.
 func (c *Client) LogWith(ctx context.Context, name string, o LogOptions) (_ []*Block, err error) {
 	defer annotate(&err, "log", name)
-	id, floor, err := c.resolve(name)
+	proofs, gap, err := c.proofs(ctx, name, o)
+	if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
+		return nil, err
+	}
+	id, confirmed := proofs[0].Ref().Block, err == nil
+	hidden, err := c.hiddenBelow(id, proofs, confirmed)
+	if err != nil {
+		return nil, err
+	} else if o.Hidden {
+		hidden = proof.Revision{}
+	} else if !gap.Hides(hidden) {
+		gap = proof.Gap{}
+	}
+	pruned, err := c.knownPrunes(id)
 	if err != nil {
 		return nil, err
 	}
+	proofs = slices.DeleteFunc(proofs, func(v proof.Verified) bool { return hidden.After(v.Revision()) || pruned.absence(v.Revision()) != nil })
+	if len(proofs) == 0 {
+		return nil, fmt.Errorf("%w: the members list only revisions that have been pruned", ErrRefused)
+	}
+	log := newLog(proofs, gap, confirmed)
+	if err := c.floors.Raise(id, log[0].Revision); err != nil {
+		return nil, err
+	}
+	return log, c.Heed(LogCaveat(log))
+}
+
+// proofs returns what [quorum.Client.Log] does.
+func (c *Client) proofs(ctx context.Context, name string, o LogOptions) (_ []proof.Verified, _ proof.Gap, err error) {
+	id, floor, err := c.resolve(name)
+	if err != nil {
+		return nil, proof.Gap{}, err
+	}
 	call := c.network.newCall(ctx)
 	defer call.end(0, nil)
-	defer c.network.diagnose(ctx, &id)(&err)
+	explain := c.network.diagnose(ctx, &id)
 	long := sync.OnceFunc(func() {
 		if o.Long != nil {
 			o.Long(call.ctx)
 		}
 	})
 	proofs, gap, err := c.network.quorum.Log(pagingLink{renewableLink{call.link, call}, long}, id, floor)
-	if err != nil && !errors.Is(err, quorum.ErrUnconfirmed) {
-		return nil, err
+	if !errors.Is(err, quorum.ErrUnconfirmed) {
+		explain(&err)
+	} else {
+		explain(new(error))
 	}
-	confirmed := err == nil
-	pruned, err := c.knownPrunes(id)
-	if err != nil {
-		return nil, err
-	}
-	if proofs = slices.DeleteFunc(proofs, func(v proof.Verified) bool { return pruned.absence(v.Revision()) != nil }); len(proofs) == 0 {
-		return nil, fmt.Errorf("%w: the members list only revisions that have been pruned", ErrRefused)
-	}
-	log := newLog(proofs, gap, confirmed)
-	if err := errors.Join(c.floors.Raise(id, log[0].Revision), c.noteOrders(id, log...)); err != nil {
-		return nil, err
-	}
-	return log, c.Heed(LogCaveat(log))
+	return proofs, gap, err
 }
 
 // newLog gives a list its caveats. A gap may have taken every revision from before it, so what is listed
@@ -189,7 +253,7 @@ func newLog(proofs []proof.Verified, gap proof.Gap, confirmed bool) []*Block {
 		!slices.ContainsFunc(proofs, func(v proof.Verified) bool { return !gap.Hides(v.Proof().Proposal.KeepFrom) })
 	log := make([]*Block, len(proofs))
 	for i, v := range proofs {
-		log[i] = newBlock(v)
+		log[i] = newBlock(v, tally.ReadByNumber)
 		log[i].Gap, log[i].ListGap = gap.Hides(v.Revision()), listGap
 		if i > 0 && log[i-1].Revision == log[i].Revision {
 			log[i-1].Forked, log[i].Forked = true, true

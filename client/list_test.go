@@ -14,6 +14,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -83,6 +84,7 @@ func listAll(ctx context.Context, c *client.Client, o client.ListOptions) (entri
 }
 
 func TestAListingHasAllThatWasSavedOrSaysThatItMayNot(t *testing.T) {
+	slow.EvenIfShort(t)
 	n, ctx := labtest.Start(t, localnet.DefaultPlan(10, 1)), t.Context()
 	var edit atomic.Pointer[meddling]
 	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return meddler{c, &edit} }})
@@ -150,6 +152,14 @@ func TestAListingHasAllThatWasSavedOrSaysThatItMayNot(t *testing.T) {
 	if got, err := listAll(ctx, reader, client.ListOptions{}); !errors.Is(err, client.Caveat{Unconfirmed: true}) || len(got) == 0 || got[0] == want[0] {
 		t.Errorf("without one cohort: %v, %v", got, err)
 	}
+
+	// Those in the other half of the ids have nothing to do with that cohort.
+	within := client.ListOptions{Limit: 4}
+	elsewhere := slices.DeleteFunc(slices.Clone(want[:30]), func(e client.Entry) bool { return n.Block(want[0].Name).Prefix(1).Contains(n.Block(e.Name)) })
+	for _, e := range elsewhere {
+		within.Within = append(within.Within, n.Block(e.Name).Prefix(64))
+	}
+	expect("some spans", within, elsewhere)
 
 	edit.Store(nil)
 	members[0].Kill()

@@ -10,7 +10,8 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/common/directory"
 	"lanternpost.org/lanternpost/internal/storage/routefile"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -36,6 +37,8 @@ type Config struct {
 	// it needs a path; [Open] gives it one in the home. Set it in a program that dials for itself and is run again and again. See
 	// journal/routes.md, which covers the search and not this field.
 	RouteCache string
+	// PassFile, if set, keeps the pass there instead, with or without a RouteCache. The lab sets it for readers that must keep no routes.
+	PassFile string
 	// CacheBytes, if set, is memory for blocks read lately. Reading one again then
 	// takes only the cohort's word that it is still the newest. It is for gateways.
 	// Readers then share a block's Data and Proof, and must not change them.
@@ -43,6 +46,10 @@ type Config struct {
 	// this and a gateway's other caches, a cached file took 53 ms and an uncached one five folders deep 161 to 178, at a round trip
 	// of 50 ms. See journal/gateway.md.
 	CacheBytes int
+	// OutlastStalls has a read wait up to 1.5 s for members without whom it would be unconfirmed, where it otherwise waits a few
+	// round trips. That confirms reads through a stall of the members' machines. It is off because the first read of a cohort with
+	// too many dead members then takes that long. Set it where a caveat stops the work, as [Open] does. See journal/late-heads.md.
+	OutlastStalls bool
 	// WrapCaller, if set, is applied anew for each call, and sees its requests. It is for the lab.
 	WrapCaller func(rpc.Caller) rpc.Caller
 }
@@ -70,6 +77,8 @@ type Network struct {
 	lingering  chan struct{}
 	tasks      sync.WaitGroup
 	renewing   sync.WaitGroup
+	holding    sync.Once
+	directory  atomic.Pointer[directory.Replica] // nil unless it holds or shares one
 }
 
 // Dial prepares to use a network. It connects to nobody until a call needs it.
@@ -81,7 +90,7 @@ func Dial(c Config) (*Network, error) {
 	n := &Network{
 		config:    c,
 		verifier:  proof.NewVerifier(c.Genesis, provenMemory),
-		bearer:    loadBearer(c.RouteCache),
+		bearer:    loadBearer(c),
 		memory:    newMemory(c.CacheBytes, c.Genesis.Timing.Stamp.Std()),
 		probes:    probes{recent: make(map[proof.Hash]*probe)},
 		reads:     flow.NewLimit(flow.ReadLimit),
@@ -156,7 +165,7 @@ func (n *Network) saveRoutes() {
 
 // linger runs the tail of a call after the caller has its answer. When too many
 // are running it does not: background repair will get there.
-func (n *Network) linger(link *rpc.Line, tail func()) {
+func (n *Network) linger(link *rpc.Line, tail func()) (started bool) {
 	select {
 	case n.lingering <- struct{}{}:
 		link.Outlive(n.background)
@@ -164,7 +173,9 @@ func (n *Network) linger(link *rpc.Line, tail func()) {
 			tail()
 			<-n.lingering
 		})
+		return true
 	default:
+		return false
 	}
 }
 

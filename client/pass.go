@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"sync"
@@ -8,7 +9,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/durable"
-	"lanternpost.org/lanternpost/internal/protocol/pass"
+	"lanternpost.org/lanternpost/internal/protocol/common/pass"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -40,12 +41,12 @@ func (f *passFile) Code(c *codec.Coder) {
 	f.pass.Code(c)
 }
 
-// loadBearer returns the bearer that is kept beside a file of routes, or else a new one with no pass.
-func loadBearer(routeCache string) *bearer {
-	if routeCache == "" {
+// loadBearer returns the bearer that is kept where c says, or else a new one with no pass.
+func loadBearer(c Config) *bearer {
+	if c.RouteCache == "" && c.PassFile == "" {
 		return &bearer{identity: proof.NewSecret()}
 	}
-	b, f := &bearer{path: routeCache + ".pass"}, new(passFile)
+	b, f := &bearer{path: cmp.Or(c.PassFile, c.RouteCache+".pass")}, new(passFile)
 	if file, err := os.ReadFile(b.path); err == nil && codec.Decode(file, f) == nil && time.Now().Before(pass.Expires(f.pass)) {
 		b.identity, b.pass = proof.SecretFromSeed(f.seed), f.pass
 	} else {
@@ -88,8 +89,9 @@ func (n *Network) Introduce(ctx context.Context) error {
 }
 
 // renewPass gets a new pass in the background, if one is due. Close does not wait for it.
+// Stewards vouch only by datagram, so a client that has none would dial them all for nothing.
 func (n *Network) renewPass() {
-	if n.bearer.due(n.node.PassRefused) {
+	if !n.quorum.Peers().NoDatagrams.Load() && n.bearer.due(n.node.PassRefused) {
 		n.renewing.Go(func() { _ = n.Introduce(n.background) })
 	}
 }

@@ -114,6 +114,7 @@ func (u unpublished) Go(to proof.Contact, request wire.Message, timeout time.Dur
 }
 
 func TestAPruneThatFinishesAnEarlierOneSaysWhatWasDropped(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := labtest.Start(t, localnet.DefaultPlan(4, 1))
 	network, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return unpublished{c} }})

@@ -9,6 +9,39 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+func TestAClientRemembersWhatAnOrderHidesUntilItSeesTheCancel(t *testing.T) {
+	f, err := floors.Open(filepath.Join(t.TempDir(), "floors"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	c, block := &Client{floors: f}, proof.BlockID{1}
+	revision := func(seq uint64) proof.Revision { return proof.Revision{Term: 1, Seq: seq} }
+	hides := func(seq uint64) proof.Change { return proof.Change{HideBelow: revision(seq)} }
+	for _, step := range []struct {
+		seq    uint64
+		change proof.Change
+		want   proof.Revision
+	}{
+		{5, hides(4), revision(4)},
+		{6, hides(2), revision(4)},
+		{7, proof.Change{}, revision(4)},
+		{8, proof.Change{Cancels: true}, proof.Revision{}},
+		{5, hides(4), proof.Revision{}}, // read again by its number
+		{9, hides(2), revision(2)},
+	} {
+		b := &Block{Proof: new(proof.Proof), Anchored: true}
+		b.Proof.Proposal.Change = step.change
+		b.Proof.Proposal.Revision = revision(step.seq)
+		if err := c.noteOrders(block, b); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := c.knownHiding(block); got != step.want || err != nil {
+			t.Errorf("after revision %d, all below %v is hidden, want %v: %v", step.seq, got, step.want, err)
+		}
+	}
+}
+
 func TestAClientRemembersThatAnOrderWasUnanchored(t *testing.T) {
 	f, err := floors.Open(filepath.Join(t.TempDir(), "floors"))
 	if err != nil {

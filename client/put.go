@@ -5,10 +5,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
-	"lanternpost.org/lanternpost/internal/protocol/upload"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum/tally"
+	"lanternpost.org/lanternpost/internal/protocol/client/upload"
+	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/manifest"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -37,85 +42,84 @@ type PutOptions struct {
 
 	ifNoGap bool // with either condition, not if lost terms may have held something newer
 
+	// PruneThrough makes the write an order to prune too, for a revision that this client has seen and all before it, if its key may prune.
+	// That saves the read and the write of [Client.Prune]. It is zero by default, so that history is kept. See journal/s3.md.
+	PruneThrough proof.Revision
+
+	// MakesRoom says that a small write is a step in freeing room elsewhere. If its key may prune, members then take it even at a spent quota,
+	// within a small allowance that deletes need too. That is why it is off. See journal/bugs/archive-2000.md.
+	MakesRoom bool
+
 	// Progress, if set, is told about how many more bytes of the data have reached
 	// the cohort while a slow write runs. It must not block.
 	Progress func(bytes int)
+
+	// Bulk says that the write is one of very many, whose total time matters more than that of each. The writer is then
+	// slower to conclude that its line has room for a copy to every member. It is off because a burst of single writes
+	// would be relayed needlessly. Set it when storing a large file, as package archive does. See journal/whole-copies.md.
+	Bulk bool
+
+	// Approve, if set, is called at most once: when the cohort has been found and the data are on their way, but before
+	// the write can take effect. It may block. If it returns an error, the write fails with that and ErrRefused.
+	// So a caller can make a check of its own beside the first round trips of a write.
+	Approve func() error
+
+	// Guard, if set, keeps the write from taking the place of a folder, even of one that is added meanwhile. Package archive makes one.
+	// It is nil by default because a collection need have no folders. It costs a signature, and a round trip where no permit is needed.
+	Guard Guard
+
+	// Enrolled says that a sweep will find this block by name if it needs any chunks, as package archive sees to for its own writes.
+	// It is off so that a copy of a manifest or an object is safe: Put then first enters the name in a roster. See journal/freeing-space.md.
+	Enrolled bool
 }
 
-// Put saves data as the newest revision of a block, and returns its proof.
+// A Guard is asked only if the members cannot rule out that a block holds a folder. It may block, and be asked again. It returns a revision
+// up to which the block holds none. If it returns an error, the write fails with that and ErrRefused, or else ErrUnknown if it has sent a proposal.
+type Guard func(Obstacle) (checked proof.Revision, err error)
+
+// An Obstacle is a revision that several members have, above what the [Guard] has last returned. It is zero if the guard is to go by the newest.
+type Obstacle struct {
+	Revision proof.Revision
+	Manifest bool // some say that it begins as a folder's; otherwise they cannot read it
+}
+
+// Put saves data as the newest revision of a block, and returns its proof. Data that begin as one of a home's secrets are ErrBadInput.
+// If the error is a [Caveat], the write is saved and its block is returned too, but it may miss its stamp, and is best made again.
 func (c *Client) Put(ctx context.Context, name string, data []byte, o PutOptions) (_ *Block, err error) {
 	defer annotate(&err, "put", name)
 	if len(data) > proof.MaxBlockBytes {
 		return nil, ErrTooLarge
+	} else if what := home.SecretIn(data); what != "" {
+		return nil, fmt.Errorf("%w: the data are %s, and whoever can reach the network can read a block", ErrBadInput, what)
 	}
-	return c.write(ctx, name, proof.Change{}, data, o)
-}
-
-// Delete saves a tombstone as the newest revision. Older ones stay until they are pruned.
-func (c *Client) Delete(ctx context.Context, name string, o PutOptions) (_ *Block, err error) {
-	defer annotate(&err, "delete", name)
-	return c.write(ctx, name, proof.Change{Deleted: true}, nil, o)
-}
-
-// Prune orders every holder to drop, for good, the revisions older than keepFrom.
-// The order is a new revision with the content of the newest. Only the owner may give it.
-func (c *Client) Prune(ctx context.Context, name string, keepFrom proof.Revision) (_ *Block, err error) {
-	defer annotate(&err, "prune", name)
-	id, floor, err := c.resolve(name)
-	if err != nil {
-		return nil, err
-	}
-	if !c.isOwner() {
-		return nil, fmt.Errorf("%w: only the collection's owner may prune", ErrForbidden)
-	}
-	link, cancel := c.network.link(ctx)
-	defer cancel()
-	explain := c.network.diagnose(ctx, &id)
-	newest, err := c.network.quorum.Read(link, quorum.Read{Block: id, Floor: floor, Strict: true})
-	explain(&err)
-	if err != nil {
-		return nil, err
-	}
-	if keepFrom.IsZero() || keepFrom.After(newest.Revision()) {
-		return nil, fmt.Errorf("%w: keep from %v, but the newest revision is %v", ErrBadInput, keepFrom, newest.Revision())
-	}
-	order := proof.Change{Deleted: newest.Proof().Proposal.Deleted, KeepFrom: keepFrom}
-	saved, err := c.write(ctx, name, order, newest.Bytes, PutOptions{IfRevision: newest.Revision()})
-	if errors.Is(err, ErrConflict) {
-		saved, err = c.rivalOrder(ctx, name, keepFrom, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := c.noteOrders(id, saved); err != nil {
-		return nil, fmt.Errorf("%w: the order is saved as revision %v, but this client could not note that: %w", ErrUnknown, saved.Revision, err)
-	}
-	return saved, nil
-}
-
-func (c *Client) isOwner() bool { return !c.writer.IsZero() && c.writer.Key() == c.collection }
-
-// rivalOrder looks at what a prune has conflicted with. That is often an earlier order which was cut short, and which
-// the prune itself has just finished. It returns that order if it has done the same, and otherwise the conflict.
-func (c *Client) rivalOrder(ctx context.Context, name string, keepFrom proof.Revision, conflict error) (*Block, error) {
-	log, err := c.AllowCaveats().Log(ctx, name)
-	if err != nil {
-		return nil, fmt.Errorf("%w; if the rival is an earlier order to prune, it has dropped revisions, which the log will show", conflict)
-	}
-	var order *Block
-	var kept proof.Revision
-	for _, b := range log {
-		if from := b.Proof.Proposal.KeepFrom; from.After(kept) {
-			order, kept = b, from
+	if !o.Enrolled && manifest.MayNameChunks(data) {
+		if err := c.enrol(ctx, name); err != nil {
+			return nil, err
 		}
 	}
-	switch {
-	case order == nil:
-		return nil, conflict
-	case kept != keepFrom:
-		return nil, fmt.Errorf("%w; the order in revision %v has dropped the revisions before %v", conflict, order.Revision, kept)
+	return c.heeded(c.write(ctx, name, proof.Change{}, data, o))
+}
+
+// enrol has every sweep read a block, whatever a listing shows.
+func (c *Client) enrol(ctx context.Context, name string) error {
+	if _, _, err := c.resolve(name); err != nil {
+		return err
 	}
-	return order, nil
+	_, err := c.WithoutFloors().write(ctx, manifest.CommonRoster, proof.Change{}, []byte(name), PutOptions{})
+	if errors.Is(err, ErrUnknown) { // the block itself has not been sent
+		err = fmt.Errorf("%w: %v", ErrRefused, err)
+	}
+	if err != nil {
+		return fmt.Errorf("record that it may need the chunks of another name: %w", err)
+	}
+	return nil
+}
+
+// Delete saves a tombstone as the newest revision. Older ones stay until they are pruned,
+// or until [Client.Reclaim] finds that the block has been deleted for the collection's retention.
+func (c *Client) Delete(ctx context.Context, name string, o PutOptions) (_ *Block, err error) {
+	defer annotate(&err, "delete", name)
+	return c.heeded(c.write(ctx, name, proof.Change{Deleted: true}, nil, o))
 }
 
 func (c *Client) write(ctx context.Context, name string, change proof.Change, data []byte, o PutOptions) (_ *Block, err error) {
@@ -124,13 +128,11 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		return nil, err
 	}
 	w := quorum.Write{Collection: c.collection, Name: name, Writer: c.writer, Floor: floor, IfUnwritten: o.IfUnwritten, AcrossGap: o.AcrossGap, IfNoGap: o.ifNoGap}
-	switch {
+	var allowed bool
+	switch w.Grant, allowed = c.authority(); {
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)
-	case c.isOwner():
-	case !c.writer.IsZero() && c.grant != nil && c.grant.Writer == c.writer.Key():
-		w.Grant = c.grant
-	default:
+	case !allowed:
 		return nil, fmt.Errorf("%w: this key neither owns collection %s nor has its owner's grant", ErrForbidden, c.collection.Short())
 	}
 	call, copies := c.network.newCall(ctx), c.network.config.Genesis.CohortSize
@@ -142,7 +144,10 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	}
 	var sent func(int)
 	if o.Progress != nil {
-		sent = func(bytes int) { o.Progress(bytes / copies) }
+		var sharing atomic.Int64 // the copies among which the bytes that move are shared
+		sharing.Store(int64(copies))
+		w.Progress.Direct = func() { sharing.Store(int64(c.network.config.Genesis.CohortSize)) }
+		sent = func(bytes int) { o.Progress(bytes / int(sharing.Load())) }
 	}
 	call.block = &id
 	if err := call.await(c.network.writes, cost+copies*len(data), sent); err != nil {
@@ -155,34 +160,66 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		rand.Read(change.ID[:])
 	}
 	change.Size, change.Content, change.Parent = uint32(len(data)), proof.ContentRoot(w.Bytes), floor
+	if !o.PruneThrough.IsZero() && !o.PruneThrough.After(floor) && c.mayPrune() {
+		change.HideBelow = o.PruneThrough.Next()
+	} else if o.MakesRoom && c.mayPrune() {
+		change.HideBelow = hidesNothing
+	}
 	change.Conditional = o.IfAbsent || o.IfUnwritten || !o.IfRevision.IsZero()
 	if change.Conditional {
 		change.Parent = o.IfRevision
 	}
-	w.Change, w.Patient = change, call.patient()
+	w.Change, w.Patient, w.Bulk = change, call.patient(), o.Bulk
+	var disapproval error
+	if o.Approve != nil {
+		w.Approve = func() bool {
+			defer call.renew()
+			disapproval = o.Approve()
+			return disapproval == nil
+		}
+	}
+	if o.Guard != nil {
+		w.Guard = func(unsaved wire.Obstacle) (checked proof.Revision, _ error) {
+			defer call.renew()
+			checked, disapproval = o.Guard(Obstacle(unsaved))
+			return checked, disapproval
+		}
+	}
 	w.Progress.Sent = func() { call.limit.Sent(time.Now(), call.turn) }
 	w.Progress.Moved = func(since time.Time) { call.progress(since, 0) }
 
 	link, finish := call.link, func() {}
 	w.Linger = func(work func()) { finish = work }
-	defer c.network.diagnose(ctx, &id)(&err)
-	began := time.Now()
+	explain, began := c.network.diagnose(ctx, &id), time.Now()
 	saved, err := c.network.quorum.Write(link, w)
+	if disapproval != nil {
+		explain(new(error)) // the network is not at fault
+		if errors.Is(err, ErrUnknown) {
+			return nil, fmt.Errorf("%w: the write may have taken effect before another, and was not tried again: %v", ErrUnknown, disapproval)
+		}
+		return nil, fmt.Errorf("%w: %w", ErrRefused, disapproval)
+	}
+	defer explain(&err)
 	if c.network.noteWrite(ctx, time.Since(began), err); err != nil {
 		return nil, err
 	}
-	if call.lacksAnswers() {
-		c.network.linger(link, func() {
-			finish()
-			if drain(link); call.lacksAnswers() {
-				c.network.quorum.SeekMissing(link, id)
-			}
-		})
+	lingers := call.lacksAnswers() && c.network.linger(link, func() {
+		finish()
+		if drain(link); call.lacksAnswers() {
+			c.network.quorum.SeekMissing(link, id)
+		}
+	})
+	if !lingers {
+		call.cancel(nil)
+		finish()
 	}
 	if err := c.floors.Raise(id, saved.Revision()); err != nil {
 		return nil, fmt.Errorf("%w: revision %v is saved, but its floor is not: %w", ErrUnknown, saved.Revision(), err)
 	}
-	block := newBlock(saved)
+	block := newBlock(saved, tally.Write)
+	if err := c.noteOrders(id, &Block{Proof: block.Proof, Anchored: true}); err != nil { // its own order is no forgery, however late
+		return nil, fmt.Errorf("%w: the order is saved as revision %v, but this client could not note that: %w", ErrUnknown, block.Revision, err)
+	}
 	block.Fresh, block.Settled, block.Kept = true, true, true
 	block.Gap = change.Conditional && block.Proof.Charter.Gap.Hides(block.Proof.Proposal.Parent)
 	return block, nil

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
@@ -54,9 +54,7 @@ type Locator struct {
 
 // Locator returns a new one.
 func (c *Client) Locator() *Locator {
-	l := &Locator{c, survey.Finder{Surveyor: c.network.surveyor()}}
-	rand.Read(l.finder.Secret[:])
-	return l
+	return &Locator{c, survey.Finder{Surveyor: c.network.surveyor()}}
 }
 
 // Where is [Client.Where] with options.
@@ -130,7 +128,9 @@ func (n *Network) survey(ctx context.Context) (s survey.Surveyor, link rpc.Link,
 func (n *Network) surveyor() survey.Surveyor {
 	until := n.unsavedUntil.Load()
 	unsaved := until != nil && time.Now().Before(*until)
-	return survey.Surveyor{Verifier: n.verifier, Routes: n.quorum, Unsaved: unsaved}
+	s := survey.Surveyor{Verifier: n.verifier, Routes: n.quorum, Unsaved: unsaved}
+	rand.Read(s.Secret[:])
+	return s
 }
 
 // noteWrite keeps the verdict from being OK just after a write has failed for want of the network.

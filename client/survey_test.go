@@ -25,6 +25,7 @@ import (
 )
 
 func TestAProgramWhoseOwnWritesFailDoesNotCallTheNetworkOK(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	plan := localnet.DefaultPlan(4, 1)
 	long := proof.Duration(time.Hour)

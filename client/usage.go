@@ -3,9 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/wire"
 )
 
@@ -31,4 +32,27 @@ func (c *Client) Usage(ctx context.Context) (Usage, error) {
 	// The stewards add up what members have weighed, which those do once in a heartbeat.
 	weighing := c.network.config.Genesis.Timing.Heartbeat.Std() * 5 / 4
 	return Usage{u.QuotaBytes, u.Bytes, asked.Add(-u.Age).Add(-weighing)}, nil
+}
+
+// Weigh adds up what the collection's revisions would count against a quota. It reads every block's log, so it is for a collection that the stewards do not count.
+func (c *Client) Weigh(ctx context.Context) (int64, error) {
+	all := swept{client: c.AllowCaveats().WithoutFloors(), ctx: ctx}
+	names, confirmed, err := all.Names("")
+	if err != nil {
+		return 0, err
+	}
+	var bytes, unread atomic.Int64
+	all.Each(len(names), func(i int) {
+		log, _, err := all.Log(names[i].Name)
+		if err != nil {
+			unread.Add(1)
+		}
+		for _, v := range log {
+			bytes.Add(int64(v.Proof().Proposal.Size) + RevisionOverheadBytes)
+		}
+	})
+	if !confirmed || unread.Load() > 0 {
+		return 0, fmt.Errorf("%w: some cohort has not confirmed what it has of the collection", ErrRefused)
+	}
+	return bytes.Load(), nil
 }

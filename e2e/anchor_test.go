@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -44,6 +45,7 @@ func (c *cabal) retire(name string) {
 }
 
 func TestProofNeverStampedIsAcceptedServedAsUnanchoredAndReported(t *testing.T) {
+	slow.EvenIfShort(t)
 	atBothLevels(t, 7, proofNeverStamped)
 }
 
@@ -74,6 +76,7 @@ func proofNeverStamped(t *testing.T, n *network) {
 }
 
 func TestRetiredKeysNeverPassAsAnchoredNorOutrankALaterTerm(t *testing.T) {
+	slow.EvenIfShort(t)
 	atBothLevels(t, 8, retiredKeys)
 }
 
@@ -149,6 +152,7 @@ func retiredKeys(t *testing.T, n *network) {
 
 // Without stewards nobody can get a stamp, late or not, so the members' heads alone must tell the two apart.
 func TestReadersTellAYoungProofFromABackdatedOneThoughNeitherHasAStamp(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(7)
 	p.Timing.Lease, p.Timing.Handover, p.Timing.Release = 6*second, 8*second, 8*second
 	n := start(t, p)
@@ -171,6 +175,7 @@ func TestReadersTellAYoungProofFromABackdatedOneThoughNeitherHasAStamp(t *testin
 }
 
 func TestForkIsKeptReportedAndItsDoubleSignersEvicted(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(10))
 	draft := n.save("atlas", "draft")
 	c := n.conspire("atlas")

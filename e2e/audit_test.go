@@ -12,9 +12,10 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -22,6 +23,7 @@ import (
 )
 
 func TestPeersThatDropOrWithholdAreFoundReportedAndReplaced(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(9)
 	p.Stewards = 4
 	n := start(t, p)
@@ -41,6 +43,7 @@ func TestPeersThatDropOrWithholdAreFoundReportedAndReplaced(t *testing.T) {
 }
 
 func TestFalseAccusationsEvictNobody(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(8)
 	p.Stewards = 4
 	n := start(t, p)
@@ -81,6 +84,7 @@ func TestFalseAccusationsEvictNobody(t *testing.T) {
 // The owner has a friend keep a revision that the victim was told to prune. It buries that order under
 // many later revisions, and prunes those too at the moment when a steward might be looking through them.
 func TestAnOwnerWhoPrunesDuringAHearingEvictsNobody(t *testing.T) {
+	slow.EvenIfShort(t)
 	const later = 900
 	p := plan(8)
 	p.Timing.Reconcile, p.Timing.Audit = never, never // so that the friend does not learn of the order
@@ -108,6 +112,7 @@ func TestAnOwnerWhoPrunesDuringAHearingEvictsNobody(t *testing.T) {
 
 // The writer and t members can prove what no honest cohort would vote for, and can fill the victim's disk.
 func TestNoRevisionHoweverOddMakesAnHonestPeerContradictItself(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(8)
 	p.Timing.Reconcile, p.Timing.Handover = never, never // so that the victim lacks each revision, and stays seated when full
 	n := start(t, p)
@@ -161,6 +166,7 @@ func TestNoRevisionHoweverOddMakesAnHonestPeerContradictItself(t *testing.T) {
 
 // A steward cannot tell these two from honest members under a flood, and so must leave them their seats.
 func TestMembersThatAreTooBusyToAnswerAreReportedAndKeepTheirSeats(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(9))
 	saved, swamped, steward := n.save("atlas", "final"), n.Members("atlas")[:2], n.Stewards()[0]
 	n.Must(swamped[0].Lie(t.Context(), liar.Busy), swamped[1].Lie(t.Context(), liar.Stall))
@@ -205,6 +211,7 @@ func (n *network) serves(peer *testbed.Node, p *proof.Proof) bool {
 }
 
 func TestFlippedBitsAreFoundHealedAndNeverSpread(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	draft, final := n.save("atlas", "draft"), n.save("atlas", "final")
 	members := n.Members("atlas")
@@ -231,6 +238,7 @@ func TestFlippedBitsAreFoundHealedAndNeverSpread(t *testing.T) {
 }
 
 func TestWhereSaysWhyEachSeatDoesNotHold(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(7)
 	p.Timing.Audit = never // or the liars are evicted half way through
 	n := start(t, p)
@@ -258,6 +266,7 @@ func TestWhereSaysWhyEachSeatDoesNotHold(t *testing.T) {
 
 // On loopback the second knows its auditors only by their ids.
 func TestMembersThatDropBytesOrServeOnlyThoseTheyKnowAreReported(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	n.save("atlas", "draft")
 	n.save("atlas", "final")

@@ -11,6 +11,7 @@ import (
 	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/peer"
+	"lanternpost.org/lanternpost/internal/storage/store/disk"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -107,7 +108,28 @@ func TestAStrangersReportsDoNotSetAPeersCapacity(t *testing.T) {
 
 	reportFalsely(n, longer.Proof.Proposal.Ref(), 10*time.Minute)
 	time.Sleep(25 * time.Second)
-	var peers []record.Peer
+	for _, p := range enrolled(t, n) {
+		if p.Capacity > 0 && p.Capacity < 1<<30 {
+			t.Errorf("the ledger now has %s at a capacity of %d bytes", n.Node(p.ID), p.Capacity)
+		}
+	}
+}
+
+func TestAPeerWithNoLimitClaimsNoMoreThanItsDiskHolds(t *testing.T) {
+	slow.EvenIfShort(t)
+	n := start(t, plan(7))
+	_, size, err := disk.New(t.TempDir()).Space()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, p := range enrolled(t, n) {
+		if counted := p.CountedCapacity(10 * size); counted > size {
+			t.Errorf("%s would get seats for %d bytes, on a disk of %d", n.Node(p.ID), counted, size)
+		}
+	}
+}
+
+func enrolled(t *testing.T, n *network) (peers []record.Peer) {
 	n.Eventually("a steward lists the peers", func() bool {
 		page, err := testbed.AskStewards[*wire.Peers](t.Context(), n.Bed, new(wire.ListPeers))
 		for i := 0; err == nil && i < len(page.Peers); i++ {
@@ -115,11 +137,7 @@ func TestAStrangersReportsDoNotSetAPeersCapacity(t *testing.T) {
 		}
 		return err == nil
 	})
-	for _, p := range peers {
-		if p.Capacity > 0 && p.Capacity < 1<<30 {
-			t.Errorf("the ledger now has %s at a capacity of %d bytes", n.Node(p.ID), p.Capacity)
-		}
-	}
+	return peers
 }
 
 // overdraw starts a node with a limit on its bandwidth. A stranger begins thirty calls for 1 MiB, and takes one

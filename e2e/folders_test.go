@@ -34,6 +34,7 @@ func (f *raisedFloors) Raise(block proof.BlockID, revision proof.Revision) error
 }
 
 func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(14)
 	p.SeatsPerPeer = 8
 	p.Timing.Silence, p.Timing.Outage = never, never
@@ -78,7 +79,7 @@ func TestAFolderIsSavedAroundAStalledCohortAndLeavesOneFloor(t *testing.T) {
 		}
 	}
 	if got := len(maps.Collect(raised.blocks.Range)); got != 2 {
-		t.Errorf("%d blocks have floors, and only the manifest and the list of folders should", got)
+		t.Errorf("%d blocks have floors, and only the manifest and its label should", got)
 	}
 }
 
@@ -157,6 +158,7 @@ func TestANewFolderIsAddedWhileTheListsCohortLooksForThreeMembers(t *testing.T) 
 }
 
 func TestAPeekBringsASmallBlockWithItsProof(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	saved := n.save("atlas", "final")
 	n.awaitCopies(saved.Proof)
@@ -173,6 +175,7 @@ func TestAPeekBringsASmallBlockWithItsProof(t *testing.T) {
 }
 
 func TestOfWritersWhoAddAtOnceOnlyOneSucceeds(t *testing.T) {
+	slow.EvenIfShort(t)
 	raceAdds(t, start(t, plan(7)), "maps", "maps", "maps")
 }
 
@@ -207,9 +210,10 @@ func raceAdds(t *testing.T, n *network, names ...string) {
 		reading.Add(len(outcomes))
 		for i := range outcomes {
 			dir, a := t.TempDir(), archive.New(n.NewClient(), 0)
-			n.Must(os.WriteFile(filepath.Join(dir, fmt.Sprint(round, "-", i)), []byte("text"), 0o644))
+			n.Must(os.WriteFile(filepath.Join(dir, fmt.Sprint(round, "-", i)), []byte("text"), 0o644), os.WriteFile(filepath.Join(dir, "common"), nil, 0o644))
+			meet := sync.OnceFunc(func() { reading.Done(); reading.Wait() })
 			adding.Go(func() {
-				_, outcomes[i] = a.Add(t.Context(), dir, name, archive.AddOptions{Added: func(archive.Entry) { reading.Done(); reading.Wait() }})
+				_, outcomes[i] = a.Add(t.Context(), dir, name, archive.AddOptions{Added: func(archive.Entry) { meet() }})
 			})
 		}
 		adding.Wait()

@@ -42,6 +42,7 @@ func (n *network) awaitNewKeys(name string, peers ...*testbed.Node) {
 }
 
 func TestNothingSavedIsLostWhilePeersJoinLeaveCrashAndPause(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, patient(plan(7)))
 	l, members := n.startLoad(), n.Peers()
 
@@ -83,6 +84,7 @@ func TestNothingSavedIsLostWhenPeersReturnWithKeptEmptyOrOldDisks(t *testing.T) 
 }
 
 func TestNothingSavedIsLostWhenEveryProcessIsKilledAtOnce(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := patient(plan(8))
 	p.Stewards, p.SeatsPerPeer = 4, 4
 	n := start(t, p)
@@ -94,6 +96,7 @@ func TestNothingSavedIsLostWhenEveryProcessIsKilledAtOnce(t *testing.T) {
 }
 
 func TestAPeerThatReturnsGetsItsSeatBack(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, patient(plan(8)))
 	saved, sleeper := n.save("atlas", "draft"), n.Members("atlas")[3]
 
@@ -144,6 +147,7 @@ func TestLedgerCarriesOnWithOneStewardOfFourDead(t *testing.T) {
 }
 
 func TestWithTheLedgerDownWritesGoOnWhileTheLeasesLast(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(8)
 	p.SeatsPerPeer, p.Timing.Lease, p.Timing.Handover, p.Timing.Release = 4, never, 2*never, 2*never
 	n := start(t, p)
@@ -155,6 +159,7 @@ func TestWithTheLedgerDownWritesGoOnWhileTheLeasesLast(t *testing.T) {
 }
 
 func TestWithTheLedgerDownReadsAndRepairGoOnAndWritesRefuseAfterTheLease(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := patient(plan(8))
 	p.Stewards, p.SeatsPerPeer = 4, 4
 	n := start(t, p)
@@ -184,6 +189,7 @@ func TestWithTheLedgerDownReadsAndRepairGoOnAndWritesRefuseAfterTheLease(t *test
 }
 
 func TestAPeerWhoseDiskIsFullGivesItsSeatToOneWithRoom(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(8))
 	full := n.Members("atlas")[0]
 	full.Stop()

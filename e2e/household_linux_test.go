@@ -60,6 +60,9 @@ func BenchmarkHousehold(b *testing.B) {
 			restored, _ := h.run("restore", fmt.Sprint("folder", households), filepath.Join(h.dir, "restored"))
 			b.ReportMetric(plain.Seconds()/added.Seconds(), "add/tcp")
 			b.ReportMetric(plain.Seconds()/restored.Seconds(), "restore/tcp")
+			line := float64(8*size) / float64(mbit*1e6) // in seconds, with no headers
+			b.ReportMetric(line/added.Seconds(), "add/line")
+			b.ReportMetric(line/restored.Seconds(), "restore/line")
 			b.ReportMetric(float64(sent)/float64(size), "sent/byte")
 		})
 	}

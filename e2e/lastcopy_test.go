@@ -18,6 +18,7 @@ import (
 )
 
 func TestLastHonestCopyIsNotReleasedToACohortThatOnlyClaimsIt(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(8))
 	saved := n.save("atlas", "final")
 	holder := n.Members("atlas")[0]
@@ -83,6 +84,7 @@ func TestRunOfRotationsDeletesNoRevision(t *testing.T) {
 }
 
 func TestRevisionWithNoCopyLeftIsReportedLostAndNeverCountedHealthy(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	draft, final := n.save("atlas", "draft"), n.save("atlas", "final")
 	members := n.Members("atlas")
@@ -114,6 +116,7 @@ func TestRevisionWithNoCopyLeftIsReportedLostAndNeverCountedHealthy(t *testing.T
 }
 
 func TestFindingsOutliveEveryPeerThatMadeThem(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	final, members := n.save("atlas", "final"), n.Peers()
 	n.rot("final", members...)
@@ -124,11 +127,12 @@ func TestFindingsOutliveEveryPeerThatMadeThem(t *testing.T) {
 
 	n.kill(members...)
 	n.kill(n.Stewards()...)
-	n.each(n.Stewards(), (*testbed.Node).Start)
+	n.each(n.Stewards(), (*testbed.Node).StartWithoutPeers)
 	n.awaitFinding("loss", kept)
 }
 
 func TestLossOfEveryDiskIsReportedBeforeABlockIsCalledAbsent(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	n.save("atlas", "final")
 	n.wipe(n.Peers()...)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestLoneHolderRestoresSixWipedMembersThoughNobodyReads(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	draft, final := n.save("atlas", "draft"), n.save("atlas", "final")
 
@@ -43,13 +44,16 @@ func TestLoneHolderRestoresSixRolledBackMembersThoughNobodyReads(t *testing.T) {
 }
 
 func TestLoneHolderRestoresSixMembersWhoseStoresVanishWhileTheyRun(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	draft, final := n.save("atlas", "draft"), n.save("atlas", "final")
 	losers := n.Members("atlas")[1:]
 	old := n.charter("atlas")
 
 	n.each(losers, (*testbed.Node).Pause)
-	n.each(losers, func(m *testbed.Node) error { return os.RemoveAll(filepath.Join(m.Dir, "store")) })
+	n.Eventually("their stores are deleted", func() bool { // a process can still make a file just after it is told to stop
+		return all(losers, func(m *testbed.Node) bool { return os.RemoveAll(filepath.Join(m.Dir, "store")) == nil })
+	})
 	n.each(losers, (*testbed.Node).Resume)
 	n.Eventually("they have noticed, and are seated with new stores", func() bool {
 		ch := n.charter("atlas")
@@ -71,6 +75,7 @@ func TestLoneHolderBeatsSixDeniersWhoAreThenReplaced(t *testing.T) {
 }
 
 func TestLoneHolderBeatsSixStaleServersWhoAreThenReplaced(t *testing.T) {
+	slow.EvenIfShort(t)
 	testLoneHolderBeatsLiars(t, liar.Stale)
 }
 
@@ -90,6 +95,7 @@ func testLoneHolderBeatsLiars(t *testing.T, lie liar.Lie) {
 }
 
 func TestLoneHolderWinsIfInTimeAndElseTriggersReadRepair(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	draft := n.save("atlas", "draft")
 	c := n.conspire("atlas")
@@ -122,6 +128,7 @@ func TestLoneHolderWinsIfInTimeAndElseTriggersReadRepair(t *testing.T) {
 }
 
 func TestOnlyCopyOnAPeerLongOfflineIsAcceptedAsAnchoredAndSpread(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(7)
 	p.Timing.Charter = 10 * second
 	n := start(t, p)

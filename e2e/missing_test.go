@@ -16,6 +16,7 @@ import (
 
 // A client writes, and is closed at once, as a command's is.
 func TestEveryMemberHasTheCertificateOfAWriteWhoseClientHasGone(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	network, err := client.Dial(client.Config{Genesis: n.Genesis})
 	n.Must(err)
@@ -36,6 +37,7 @@ func TestEveryMemberHasTheCertificateOfAWriteWhoseClientHasGone(t *testing.T) {
 
 // The members are shown a true proof of bytes that none of them has, as when a writer has held it back until its voters have gone.
 func TestAProofThatWasNeverSavedIsUnbackedAndNamesItsCollection(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	first := n.save("atlas", "draft")
 	withheld := n.conspire("atlas").prove("almanac", first.Revision.Seq, "withheld", 0)

@@ -55,8 +55,8 @@ func (n *network) moveAll(old *client.Network, to *client.Client) (written int, 
 		return 0, err
 	}
 	for _, history := range salvage.Blocks {
-		count, failure := to.Move(n.t.Context(), old, history)
-		written, err = written+count, errors.Join(err, failure)
+		imported, failure := to.Import(n.t.Context(), client.Source{History: history, Bytes: old.Content}, client.MoveOptions{})
+		written, err = written+imported.Written, errors.Join(err, failure)
 	}
 	return written, err
 }
@@ -355,12 +355,12 @@ func TestARevisionThatTurnsUpLateIsMovedAndDoesNotBecomeTheNewest(t *testing.T) 
 	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return withholder{c, draft.Revision} }})
 	n.Must(err)
 	defer old.Close()
-	if written, err := n.moveAll(old, next); written != 1 || !errors.Is(err, client.ErrRefused) {
+	if written, err := n.moveAll(old, next); written != 0 || !errors.Is(err, client.ErrRefused) {
 		t.Errorf("without the draft's bytes, %d revisions were written: %v", written, err)
 	}
 	for range 2 {
 		_, err := n.moveAll(n.NewClient().Network(), next)
-		if texts := textsOf(t, next, "letter"); err != nil || !slices.Equal(texts, []string{"final", "draft", "final"}) {
+		if texts := textsOf(t, next, "letter"); err != nil || !slices.Equal(texts, []string{"draft", "final"}) {
 			t.Errorf("the letter's history is %q: %v", texts, err)
 		}
 	}
@@ -392,34 +392,23 @@ func (l latecomer) Go(to proof.Contact, request wire.Message, timeout time.Durat
 	rewriter{l.Caller, l.member, alsoListing(&l.copy.Proof)}.Go(to, request, timeout, done)
 }
 
-// The second run is stopped between an old revision and the newest. By the third, nobody lists that old one.
-func TestAMoveDoesNotTakeItsOwnUnfinishedWorkForTheOwners(t *testing.T) {
+// One member serves a revision that was never saved only after the newest has been moved.
+func TestAMoveWritesNoAbandonedRevisionAboveALaterOne(t *testing.T) {
 	slow.Test(t)
 	n := start(t, plan(7))
 	next := labtest.Start(t, localnet.DefaultPlan(4, 1)).NewClient()
 	earlier := n.conspire("letter").prove("letter", 1, "abandoned", 0)
-	final := n.Put("letter", []byte("final"))
-	n.awaitCopies(final.Proof)
+	n.awaitCopies(n.Put("letter", []byte("final")).Proof)
 	_, err := n.moveAll(n.NewClient().Network(), next)
 	n.Must(err)
 
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
 	liar := n.Members("letter")[0].ID
-	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller {
-		return stopper{latecomer{c, liar, earlier, content("abandoned")}, final.Revision, stop}
-	}})
+	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return latecomer{c, liar, earlier, content("abandoned")} }})
 	n.Must(err)
 	defer old.Close()
-	salvage, err := old.Salvage(ctx, n.Owner.Key())
-	n.Must(err)
-	if written, err := next.Move(ctx, old, salvage.Blocks[0]); written != 1 || err == nil {
-		t.Fatalf("the run that was to be stopped wrote %d revisions: %v", written, err)
-	}
-
-	_, err = n.moveAll(n.NewClient().Network(), next)
-	if texts := textsOf(t, next, "letter"); err != nil || texts[len(texts)-1] != "final" {
-		t.Errorf("the last run ended with %v, and the letter's history is %.20q", err, texts)
+	written, err := n.moveAll(old, next)
+	if texts := textsOf(t, next, "letter"); written != 0 || err != nil || !slices.Equal(texts, []string{"final"}) {
+		t.Errorf("the second run wrote %d revisions and gave %v, and the letter's history is %.20q", written, err, texts)
 	}
 }
 
@@ -480,6 +469,7 @@ func TestTheMoveAfterOneThatWasKilledFinishes(t *testing.T) {
 	}
 }
 
+// These prunes erase at once. The new network then lacks old revisions, so the move must not succeed, whatever its journal says.
 func TestMovingAgainAfterAPruneBringsNothingBack(t *testing.T) {
 	slow.Test(t)
 	n := start(t, plan(7))
@@ -488,18 +478,17 @@ func TestMovingAgainAfterAPruneBringsNothingBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		old, own []string // what was saved in the old network, and then in the new one
 		keep     int      // how many revisions the prune leaves
-		want     error
 	}{
 		"to the newest":         {old: []string{"secret", "draft", "final"}, keep: 1},
 		"to the middle":         {old: []string{"secret", "draft", "final"}, keep: 2},
 		"to a repeated text":    {old: []string{"draft", "secret", "draft", "final"}, keep: 2},
 		"below the owner's own": {old: []string{"secret", "final"}, own: []string{"amended"}, keep: 2},
 		// Nothing is left to show what was moved.
-		"to the owner's own": {old: []string{"secret", "final"}, own: []string{"amended"}, keep: 1, want: client.ErrConflict},
-		"to an undo":         {old: []string{"draft", "secret"}, own: []string{"draft"}, keep: 1, want: client.ErrConflict},
+		"to the owner's own": {old: []string{"secret", "final"}, own: []string{"amended"}, keep: 1},
+		"to an undo":         {old: []string{"draft", "secret"}, own: []string{"draft"}, keep: 1},
 	} {
 		history := n.history(name, c.old...)
-		_, err := next.Move(t.Context(), old, history)
+		first, err := next.Import(t.Context(), client.Source{History: history, Bytes: old.Content}, client.MoveOptions{})
 		n.Must(err)
 		for _, text := range c.own {
 			_, err := next.Put(t.Context(), name, []byte(text), client.PutOptions{})
@@ -509,8 +498,11 @@ func TestMovingAgainAfterAPruneBringsNothingBack(t *testing.T) {
 		n.Must(err)
 		_, err = next.Prune(t.Context(), name, log[c.keep-1].Revision)
 		n.Must(err)
-		if written, err := next.Move(t.Context(), old, history); written > 0 || !errors.Is(err, c.want) {
-			t.Errorf("pruned %s: the move gives %v after %d writes, and the history is %q", name, err, written, textsOf(t, next, name))
+		for _, journal := range [][]client.Copy{first.Copies, nil} {
+			again, err := next.Import(t.Context(), client.Source{History: history, Bytes: old.Content, Journal: journal}, client.MoveOptions{})
+			if again.Written > 0 || !errors.Is(err, client.ErrErased) || !errors.Is(err, client.ErrConflict) {
+				t.Errorf("pruned %s: with the journal %v the move gives %v after %d writes, and the history is %q", name, journal, err, again.Written, textsOf(t, next, name))
+			}
 		}
 	}
 }
@@ -524,15 +516,17 @@ func TestAPruneDoesNotHideWhatAMoveStillOwes(t *testing.T) {
 	old, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return withholder{c, history[2].Revision()} }})
 	n.Must(err)
 	defer old.Close()
-	if written, _ := next.Move(t.Context(), old, history); written != 4 {
-		t.Fatalf("%d revisions were written", written)
+	first, _ := next.Import(t.Context(), client.Source{History: history, Bytes: old.Content}, client.MoveOptions{})
+	if first.Written != 2 {
+		t.Fatalf("%d revisions were written", first.Written)
 	}
 	log, err := next.Log(t.Context(), "letter")
 	n.Must(err)
-	_, err = next.Prune(t.Context(), "letter", log[2].Revision)
+	_, err = next.Prune(t.Context(), "letter", log[0].Revision)
 	n.Must(err)
-	_, err = next.Move(t.Context(), n.NewClient().Network(), history)
-	if texts := textsOf(t, next, "letter"); err != nil || !slices.Equal(texts, []string{"draft", "draft", "final", "final", "late", "final"}) {
+	source := client.Source{History: history, Bytes: n.NewClient().Network().Content, Journal: first.Copies}
+	_, err = next.Import(t.Context(), source, client.MoveOptions{}) // which names the secret, and leaves it out
+	if texts := textsOf(t, next, "letter"); !errors.Is(err, client.ErrErased) || !slices.Equal(texts, []string{"draft", "draft", "late", "draft", "final"}) {
 		t.Errorf("the letter's history is %q: %v", texts, err)
 	}
 }

@@ -35,6 +35,7 @@ func (n *network) awaitAddresses(name string) {
 
 // Every peer moves in the end, half of them at a time, so that each half comes back to find the other gone from where it was founded.
 func TestWithTheStewardsDownNewReadersFindEveryBlockWhileAllPeersMove(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := patient(plan(10))
 	p.SeatsPerPeer = 4
 	n := start(t, p)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -14,6 +15,7 @@ import (
 )
 
 func TestPrunedRevisionsDoNotComeBackFromOldDisks(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	draft, final := n.save("atlas", "draft"), n.save("atlas", "final")
 	members := n.Members("atlas")
@@ -40,6 +42,7 @@ func TestPrunedRevisionsDoNotComeBackFromOldDisks(t *testing.T) {
 }
 
 func TestOnlyTheOwnerPrunesEvenWithTheWholeCohortsHelp(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	draft, final := n.save("atlas", "draft"), n.save("atlas", "final")
 	writer := proof.NewSecret()
@@ -72,6 +75,7 @@ func TestOnlyTheOwnerPrunesEvenWithTheWholeCohortsHelp(t *testing.T) {
 }
 
 func TestRevokedWriterIsRefusedEvenByMembersThatRestartEmpty(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	network, secret := n.observer.Network(), proof.NewSecret()
 	grant, err := network.Grant(n.within(time.Minute), n.Owner, secret.Key())

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 func TestAReaderKeepsItsPassAndIsSentBytesAtTheFirstAsking(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	data := bytes.Repeat([]byte("atlas"), 100_000)
 	n.awaitCopies(n.Put("atlas", data).Proof)

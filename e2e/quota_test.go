@@ -40,12 +40,13 @@ func TestLargeUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 	n, owner, large := start(t, patient(plan(7))), proof.NewSecret(), bytes.Repeat([]byte{1}, proof.MaxBlockBytes)
 	offer := record.Offer{For: record.ForCollections, Uses: 1, QuotaBytes: 8e6}
 	network := n.observer.Network()
-	n.Must(network.Register(n.within(time.Minute), owner, record.Invite(n.Genesis.Network, n.Owner, proof.NewSecret(), offer).String()))
+	tenant := network.Client(owner, nil)
+	_, err := tenant.Register(n.within(time.Minute), record.Invite(n.Genesis.Network, n.Owner, proof.NewSecret(), offer).String(), client.RegisterOptions{Retention: new(time.Duration)})
+	n.Must(err)
 	for i := range drafts {
 		n.leaveUnfinished(owner, fmt.Sprint("draft ", i), 1, large)
 	}
 
-	tenant := network.Client(owner, nil)
 	if _, err := tenant.Put(n.within(10*time.Second), "last", large, client.PutOptions{}); !errors.Is(err, client.ErrForbidden) || !errors.Is(err, wire.ErrQuota) {
 		t.Fatalf("with nothing saved and %d MiB unfinished, one more gives %v", drafts, err)
 	}

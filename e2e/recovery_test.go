@@ -13,6 +13,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -199,6 +200,7 @@ func TestThreeMembersThatAreRolledBackTogetherHoldUpNoWriteForLong(t *testing.T)
 }
 
 func TestADamagedProofCostsThatProofAndNoOtherBlock(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	damaged, other := n.save("atlas", "final"), n.save("folio", "leaves")
 	before, members := n.charter("atlas"), n.Members("atlas")
@@ -222,6 +224,7 @@ func TestADamagedProofCostsThatProofAndNoOtherBlock(t *testing.T) {
 }
 
 func TestConditionalWritesAreRefusedAcrossAGapUntilItHeals(t *testing.T) {
+	slow.EvenIfShort(t)
 	p := plan(10)
 	p.Timing.Handover, p.Timing.WriteOff = 4*second, never
 	n := start(t, p)

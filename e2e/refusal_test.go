@@ -25,6 +25,7 @@ import (
 )
 
 func TestUninvitedPeerIsNotAdmitted(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, plan(7))
 	listen, err := transport.Multiaddrs("127.0.0.1:0")
 	n.Must(err)
@@ -85,6 +86,7 @@ func TestOnlyTheWritersOfARegisteredCollectionCanWrite(t *testing.T) {
 }
 
 func TestFullDisksRefuseCleanlyAndLoseNothing(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := start(t, patient(plan(7)))
 	members := n.Peers()
 	restart := func(peers []*testbed.Node, maxBytes int64) {

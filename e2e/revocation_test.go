@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,5 +116,79 @@ func TestARevocationThatSucceedsHasStoppedTheWriter(t *testing.T) {
 	time.Sleep(2 * n.Genesis.Timing.Lease.Std())
 	if saved, err := writer.Put(t.Context(), "atlas", content("revoked"), client.PutOptions{}); err == nil {
 		t.Errorf("the revocation succeeded, and two leases later the writer has saved revision %v", saved.Revision)
+	}
+}
+
+// A proofHoarder keeps the first proof that its writer would publish, and sends none.
+type proofHoarder struct {
+	rpc.Caller
+	kept chan *wire.Publish
+}
+
+func (h proofHoarder) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	publish, ok := request.(*wire.Publish)
+	if !ok {
+		h.Caller.Go(to, request, timeout, done)
+		return
+	}
+	select {
+	case h.kept <- publish:
+	default:
+	}
+	done(nil, rpc.ErrUnreachable)
+}
+
+// The writer loses its line between its votes and its publication, and publishes after the revocation.
+func TestNoWriteOfARevokedKeyBecomesTheNewestLater(t *testing.T) {
+	slow.Test(t)
+	testNoLateWrite(t, func(n *network, writer proof.Key) {
+		n.Must(n.observer.Network().Revoke(n.within(time.Minute), n.Owner, writer))
+	})
+}
+
+// The grant that narrows the writer's limits is cut short once the ledger has it, and is then repeated.
+func TestARepeatedGrantSettlesWhatTheFirstLeft(t *testing.T) {
+	slow.Test(t)
+	testNoLateWrite(t, func(n *network, writer proof.Key) {
+		owner, limited := n.NewClient(), client.Writer{Key: writer, Prefix: "maps/"}
+		first, stop := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() { _, err := owner.Grant(first, limited); ended <- err }()
+		n.Eventually("the ledger has the limits", func() bool {
+			r, err := owner.Registration(n.within(time.Minute))
+			return err == nil && slices.Contains(r.Writers, limited)
+		})
+		if stop(); !errors.Is(<-ended, client.ErrUnknown) {
+			t.Fatal("the first grant was not cut short")
+		}
+		_, err := owner.Grant(n.within(time.Minute), limited)
+		n.Must(err)
+	})
+}
+
+func testNoLateWrite(t *testing.T, stopWriter func(*network, proof.Key)) {
+	n := start(t, plan(7))
+	network, secret, kept := n.observer.Network(), proof.NewSecret(), make(chan *wire.Publish, 1)
+	grant, err := network.Grant(n.within(time.Minute), n.Owner, secret.Key())
+	n.Must(err)
+	n.save("atlas", "the owner's")
+	writers, err := client.Dial(client.Config{Genesis: n.Genesis, WrapCaller: func(c rpc.Caller) rpc.Caller { return proofHoarder{c, kept} }})
+	n.Must(err)
+	defer writers.Close()
+	n.Eventually("the writer has its votes", func() bool {
+		_, _ = writers.Client(secret, nil).In(n.Owner.Key()).WithGrant(grant).Put(n.within(2*time.Second), "atlas", content("late"), client.PutOptions{})
+		return len(kept) > 0
+	})
+
+	stopWriter(n, secret.Key())
+	before, err := n.NewClient().Get(n.within(10*time.Second), "atlas", client.GetOptions{Strict: true})
+	n.Must(err)
+	publish := <-kept
+	for _, m := range n.Members("atlas") {
+		_, _ = testbed.Ask[*wire.Ack](t.Context(), n.Bed, m.Contact, publish)
+	}
+	after, err := n.NewClient().Get(n.within(10*time.Second), "atlas", client.GetOptions{Strict: true})
+	if n.Must(err); after.Revision != before.Revision || publish.Proof.Proposal.Revision.After(before.Revision) {
+		t.Errorf("the block was at %v after the revocation, and is at %v once %v has been published", before.Revision, after.Revision, publish.Proof.Proposal.Revision)
 	}
 }

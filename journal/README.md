@@ -1,7 +1,7 @@
 # The journal
 
 There is one file for each decision that shaped Lanternpost, and one for each [bug](#bugs). A decision's entry opens with what ships. Then it gives the problem and how we knew, the options with their numbers, why we chose, what failed, and our wrong guesses.
-When a decision changes, its entry is rewritten. [The design](../docs/design.md) says how it all fits together, and explains [the words](../docs/design.md#words).
+When a decision changes, its entry is rewritten. [The design](../docs/design.md) says how it all fits together, and [the glossary](../docs/glossary.md) explains the words.
 
 Many figures are from `753a175` or before it. That is the last commit before we stopped tuning for loopback, and began to judge changes by [slow and distant networks](yardstick.md).
 If you are new here, begin with [anchoring](anchoring.md), [release](release.md) and [gaps](gaps.md).
@@ -9,15 +9,15 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | about | entries |
 |---|---|
 | proofs | [their format](proof-format.md), [signatures](signatures.md), [believing signers who have left](anchoring.md), [outlasting the stewards](bridges.md), [the size of a cohort](cohort-size.md) |
-| reads and writes | [floors](floors.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
-| the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [what it forgets](forgetting.md) |
-| membership | [seating](seating.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
-| repair | [reconcile](reconcile.md), [release](release.md), [disks that fail](disk-health.md), [repair in a storm](storms.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [restored backups](backups.md) |
-| the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
-| load | [at a server](load.md), [at a caller](calling-load.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [what grew with the network](scale.md) |
-| cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md), [earlier figures](earlier-figures.md) |
-| operators | [one verdict, and true causes](verdict.md), [showing that a copy exists](holding.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
-| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [unexplained leads](leads.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [reviews](review.md), [the tests that went](gone-tests.md), [the order of CI](ci-order.md), [the work that was set aside](set-aside.md) |
+| reads and writes | [floors](floors.md), [settling a read](settling.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [freeing their space](freeing-space.md), [retention and recovery keys](retention.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [what a restore may replace](restoring.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [export and import](export.md), [freezing](freezing.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
+| the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [packages and invitations](packaging.md), [what it forgets](forgetting.md) |
+| membership | [seating](seating.md), [seats by capacity](capacity.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
+| repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [spare copies](spare-copies.md), [disks that fail](disk-health.md), [starting anew](starting-anew.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [its derived keys](derived-keys.md), [a peer with 20 TB](large-peer.md), [restored backups](backups.md) |
+| the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [gathering a block](gather.md), [waiting for heads](late-heads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [whole copies](whole-copies.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
+| load | [at a server](load.md), [a node's line, and loss](one-line.md), [at a caller](calling-load.md), [reads against writes](reads-first.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [where the time goes](where-the-time-goes.md), [what grew with the network](scale.md), [earlier runs on many machines](earlier-scale.md), [a steward of 100,000 peers](heartbeats.md) |
+| cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md), [the guards](guards.md), [earlier figures](earlier-figures.md) |
+| operators | [one verdict, and true causes](verdict.md), [showing that a copy exists](holding.md), [checking a collection](check.md), [adding an unchanged tree](stamps.md), [S3](s3.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
+| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [unexplained leads](leads.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [a year of churn](year.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [the order of the checks](ci-order.md), [reviews](review.md), [the tests that went](gone-tests.md), [the work that was set aside](set-aside.md), [merging it](merging.md), [ending the wrong answers](wrong-answers.md) |
 
 ## Things that we built and deleted
 
@@ -41,45 +41,19 @@ A bug's name gives the area or the check in which it was found.
 
 ### Open
 
-Each file says what was tried, or that nothing was. [The README](../README.md#known-issues) lists the same bugs for users.
+Each file says what was tried, or that nothing was. [The known issues](../docs/known-issues.md) list the same bugs for users.
 
-- [writes-470](bugs/writes-470.md): Five bad members of seven can acknowledge a write and drop it
-- [repair-471](bugs/repair-471.md): Five bad members can have a former holder release the last copy, and then drop theirs
-- [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
-- [reads-742](bugs/reads-742.md): If members cannot take a proof from its reader, a fresh read can return an unsaved revision that the next does not
-- [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
-- [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
-- [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy
-- [store-477](bugs/store-477.md): A store whose index was lost before its first upgrade can report a pruned revision as lost
-- [protocol-479](bugs/protocol-479.md): An exported proof becomes unanchored once its stewards have been replaced
-- [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passes a proof whose bridge was altered
-- [verdict-1100](bugs/verdict-1100.md): A cohort of newcomers that fill their seats slowly is called `damaged`
-- [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count
-- [stewards-701](bugs/stewards-701.md): Whoever keeps getting new identities captures a chosen cohort in the end
-- [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
-- [stewards-700](bugs/stewards-700.md): An expired invitation works again if every steward's clock is set back
-- [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
-- [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
-- [store-820](bugs/store-820.md): A disk that was mounted again cost its store the id, and a new store began in the bare mount point
+- [archive-3205](bugs/archive-3205.md): `add` takes a half-restored tree with no draft for a deletion
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
-- [archive-310](bugs/archive-310.md): `put` can replace a folder that is added just then, or of which gaps hide every trace
-- [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
-- [archive-920](bugs/archive-920.md): `add` misses an unmounted disk behind a marker file if no record tells of it
-- [archive-1016](bugs/archive-1016.md): `add` of a subfolder of a disk does not notice that the disk is away
-- [archive-1014](bugs/archive-1014.md): On exFAT, `add` takes a folder whose files were moved out for an unmounted disk
-- [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
-- [writes-804](bugs/writes-804.md): A write that had its votes before a `revoke` can be saved after it
+- [archive-3300](bugs/archive-3300.md): `gc` can erase the chunks of an open upload's part that a listing lacks
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
-- [handover-441](bugs/handover-441.md): Rot in an unsaved write opens a gap while two other members are away
 - [store-940](bugs/store-940.md): Writes at the same moment, or beside a prune, can take a collection past its limit in one cohort
-- [store-944](bugs/store-944.md): A failed sync whose records cannot be read back keeps synced revisions from being served
-- [store-1053](bugs/store-1053.md): A member cannot hand over a vote whose proof a failed sync has cut off
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
 - [store-16](bugs/store-16.md): A writer's large unfinished writes hold up a handover for as long as they take to copy
 - [store-15](bugs/store-15.md): An owner can gather another quota's worth of proofs each time that a cohort's members have changed
 - [store-19](bugs/store-19.md): An owner can publish any number of proofs that it has kept back, though its quota is spent
-- [repair-94](bugs/repair-94.md): Inheriting can take a member to several times a collection's quota
 - [faults-2](bugs/faults-2.md): A crowd of twenty times what narrow lines carry leaves its block unreadable
+- [reads-1501](bugs/reads-1501.md): In a small network, a crowd that nearly fills every line can collapse
 - [outside-120](bugs/outside-120.md): A flood from a thousand addresses fails more than a fifth of the writes
 - [store-3](bugs/store-3.md): Three full members hold up a term if over 64 MiB of unfinished writes wait to be carried
 - [writes-5](bugs/writes-5.md): A silent member can hold up conditional writes to a block on which a revocation cut a write short
@@ -89,36 +63,40 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
-- [stewards-980](bugs/stewards-980.md): A raise of the level cannot be put off in the last epoch before the named one
-- [outside-1007](bugs/outside-1007.md): After a steward has been replaced, one taken port keeps `up` from resuming
-- [repair-702](bugs/repair-702.md): Each new term can restart a leaver's wait, so `leave` has no bound amid outages
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
 - [transport-100](bugs/transport-100.md): While mute addresses never stop coming, a dial that needs over a second can starve
 - [transport-743](bugs/transport-743.md): Strangers who send or draw 30 to 64 Mbit/s can have slow writers and long reads evicted
-- [transport-744](bugs/transport-744.md): Members go on naming a cache that lies, and many such caches can have reads of a hot block refused
 - [reads-745](bugs/reads-745.md): A client that has read only small blocks can start so many large reads at once that some fail
 - [reads-1091](bugs/reads-1091.md): A read does not fall back to an older revision that only leavers have
 - [transport-131](bugs/transport-131.md): The first moment of a flood can evict an honest reader, and get it refused
 - [transport-171](bugs/transport-171.md): A reader that begins with a flood, or is very slow, can be refused for some seconds
-- [transport-181](bugs/transport-181.md): When every line is full, caches add to the load, and more large reads are refused
 - [repair-400](bugs/repair-400.md): A member on a slow line does not catch up while its cohorts are busy
 - [archive-852](bugs/archive-852.md): Stalled downloads of the largest chunks take a gateway past its bound on memory
 - [transport-61](bugs/transport-61.md): On busy home lines, repair now and then ends after the lab's deadline
 - [faults-3](bugs/faults-3.md): Reads on real lines take longer than 200 ms at p99
-- [archive-600](bugs/archive-600.md): `wget -c` joins two versions of a file behind a caching proxy
-- [archive-601](bugs/archive-601.md): With `--reject`, `wget` skips files of a broken listing behind a caching proxy
-- [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
-- [stewards-844](bugs/stewards-844.md): If two stewards of four lose their logs in mid-block while the other two have different locks, the ledger stops
+- [stewards-980](bugs/stewards-980.md): A raise to level 6 cannot be put off in the last epoch before the named one
 - [stewards-561](bugs/stewards-561.md): A lying steward can put more than one ration in a file of each other steward's log
-- [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
-- [archive-1011](bugs/archive-1011.md): `wget -r` skips a subfolder that a stored page names as something else
-- [archive-1013](bugs/archive-1013.md): `wget -r` cannot copy files with certain names
-- [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
-- [archive-763](bugs/archive-763.md): A mirror of `:webdav:NAME/PATH` can switch to another folder
-- [archive-764](bugs/archive-764.md): `wget -r -c` takes an older listing of the same length for the newest
-- [archive-765](bugs/archive-765.md): `restore` can replace the files of a home whose key is not in sight
-- [archive-766](bugs/archive-766.md): On an overlay over tmpfs, `add` misses another user's mapping
 - [archive-770](bugs/archive-770.md): Near its quota, an `add` that has lost its line takes 75 s to fail
+- [archive-606](bugs/archive-606.md): `wget` with saved session cookies fails once when a file has changed
+
+### Limits
+
+Each file argues why this lies beyond [the threat model](../docs/design.md#threat-model).
+
+- [writes-470](bugs/writes-470.md): Five bad members of seven can acknowledge a write and drop it
+- [repair-471](bugs/repair-471.md): Five bad members can have a holder that is leaving or short of room release the last copy, and then drop theirs
+- [reads-482](bugs/reads-482.md): A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
+- [stewards-701](bugs/stewards-701.md): Whoever keeps getting new identities captures a chosen cohort in the end
+- [verdict-478](bugs/verdict-478.md): `where` counts a liar that borrows its sample as a copy
+- [store-477](bugs/store-477.md): A store whose index was lost before its first upgrade can report a pruned revision as lost
+- [archive-331](bugs/archive-331.md): `move` can take a cohort that was cut off until its write-off for the newest
+- [archive-600](bugs/archive-600.md): `wget -c` joins two versions of a file behind a caching proxy
+- [stewards-723](bugs/stewards-723.md): Stewards that are wiped one at a time can pass a second history on, if the later council cannot be shown to have decided a block
+- [stewards-560](bugs/stewards-560.md): With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
+- [archive-310](bugs/archive-310.md): `put` can replace a folder of which gaps hide every trace
+- [archive-427](bugs/archive-427.md): `rclone` makes no exact copy
+- [archive-430](bugs/archive-430.md): A mirror is stuck once a file has become a folder, or the reverse
+- [archive-763](bugs/archive-763.md): A mirror of `:webdav:NAME/PATH` can switch to another folder
 
 ### No bug
 
@@ -128,27 +106,43 @@ Each file says what was tried, or that nothing was. [The README](../README.md#kn
 
 ### Fixed
 
+- [stewards-3306](bugs/stewards-3306.md): With one liar, stewards that follow could help to decide two blocks at one height
+- [archive-3305](bugs/archive-3305.md): Racing writers in a running network could leave `move` at exit code 4 for good
+- [archive-3304](bugs/archive-3304.md): Peers that had restarted without stewards took the freeze of a replaced key
+- [verdict-3303](bugs/verdict-3303.md): `status` said that a read had failed which spare copies would have served
+- [archive-3302](bugs/archive-3302.md): `add` let any tree replace a folder whose manifest could not be read
+- [archive-3301](bugs/archive-3301.md): A repeated completion could get 200 for an object without its chunks
+- [archive-1016](bugs/archive-1016.md): `add` of a subfolder of a disk does not notice that the disk is away
+- [verdict-480](bugs/verdict-480.md): A liar can add to a finding's count
 | area | bugs |
 |---|---|
 | admitted | [1](bugs/admitted-1.md), [2](bugs/admitted-2.md), [3](bugs/admitted-3.md), [4](bugs/admitted-4.md), [5](bugs/admitted-5.md), [6](bugs/admitted-6.md), [7](bugs/admitted-7.md), [8](bugs/admitted-8.md), [9](bugs/admitted-9.md), [10](bugs/admitted-10.md), [11](bugs/admitted-11.md), [12](bugs/admitted-12.md), [13](bugs/admitted-13.md) |
-| archive | [1](bugs/archive-1.md), [2](bugs/archive-2.md), [3](bugs/archive-3.md), [4](bugs/archive-4.md), [5](bugs/archive-5.md), [6](bugs/archive-6.md), [7](bugs/archive-7.md), [8](bugs/archive-8.md), [9](bugs/archive-9.md), [10](bugs/archive-10.md), [11](bugs/archive-11.md), [12](bugs/archive-12.md), [13](bugs/archive-13.md), [14](bugs/archive-14.md), [15](bugs/archive-15.md), [16](bugs/archive-16.md), [17](bugs/archive-17.md), [18](bugs/archive-18.md), [19](bugs/archive-19.md), [20](bugs/archive-20.md), [21](bugs/archive-21.md), [22](bugs/archive-22.md), [23](bugs/archive-23.md), [24](bugs/archive-24.md), [25](bugs/archive-25.md), [26](bugs/archive-26.md), [27](bugs/archive-27.md), [28](bugs/archive-28.md), [29](bugs/archive-29.md), [30](bugs/archive-30.md), [31](bugs/archive-31.md), [32](bugs/archive-32.md), [33](bugs/archive-33.md), [34](bugs/archive-34.md), [35](bugs/archive-35.md), [36](bugs/archive-36.md), [37](bugs/archive-37.md), [38](bugs/archive-38.md), [39](bugs/archive-39.md), [40](bugs/archive-40.md), [41](bugs/archive-41.md), [42](bugs/archive-42.md), [43](bugs/archive-43.md), [44](bugs/archive-44.md), [45](bugs/archive-45.md), [46](bugs/archive-46.md), [47](bugs/archive-47.md), [48](bugs/archive-48.md), [49](bugs/archive-49.md), [50](bugs/archive-50.md), [51](bugs/archive-51.md), [52](bugs/archive-52.md), [53](bugs/archive-53.md), [54](bugs/archive-54.md), [55](bugs/archive-55.md), [56](bugs/archive-56.md), [57](bugs/archive-57.md), [58](bugs/archive-58.md), [59](bugs/archive-59.md), [60](bugs/archive-60.md), [61](bugs/archive-61.md), [62](bugs/archive-62.md), [63](bugs/archive-63.md), [64](bugs/archive-64.md), [65](bugs/archive-65.md), [66](bugs/archive-66.md), [67](bugs/archive-67.md), [68](bugs/archive-68.md), [69](bugs/archive-69.md), [70](bugs/archive-70.md), [80](bugs/archive-80.md), [81](bugs/archive-81.md), [82](bugs/archive-82.md), [83](bugs/archive-83.md), [84](bugs/archive-84.md), [90](bugs/archive-90.md), [91](bugs/archive-91.md), [92](bugs/archive-92.md), [93](bugs/archive-93.md), [94](bugs/archive-94.md), [95](bugs/archive-95.md), [110](bugs/archive-110.md), [120](bugs/archive-120.md), [121](bugs/archive-121.md), [122](bugs/archive-122.md), [123](bugs/archive-123.md), [124](bugs/archive-124.md), [125](bugs/archive-125.md), [130](bugs/archive-130.md), [131](bugs/archive-131.md), [132](bugs/archive-132.md), [133](bugs/archive-133.md), [134](bugs/archive-134.md), [135](bugs/archive-135.md), [136](bugs/archive-136.md), [140](bugs/archive-140.md), [141](bugs/archive-141.md), [142](bugs/archive-142.md), [150](bugs/archive-150.md), [170](bugs/archive-170.md), [171](bugs/archive-171.md), [172](bugs/archive-172.md), [173](bugs/archive-173.md), [174](bugs/archive-174.md), [175](bugs/archive-175.md), [176](bugs/archive-176.md), [177](bugs/archive-177.md), [178](bugs/archive-178.md), [179](bugs/archive-179.md), [180](bugs/archive-180.md), [181](bugs/archive-181.md), [182](bugs/archive-182.md), [183](bugs/archive-183.md), [184](bugs/archive-184.md), [185](bugs/archive-185.md), [190](bugs/archive-190.md), [191](bugs/archive-191.md), [192](bugs/archive-192.md), [193](bugs/archive-193.md), [194](bugs/archive-194.md), [200](bugs/archive-200.md), [201](bugs/archive-201.md), [202](bugs/archive-202.md), [203](bugs/archive-203.md), [204](bugs/archive-204.md), [210](bugs/archive-210.md), [211](bugs/archive-211.md), [212](bugs/archive-212.md), [213](bugs/archive-213.md), [214](bugs/archive-214.md), [215](bugs/archive-215.md), [220](bugs/archive-220.md), [221](bugs/archive-221.md), [222](bugs/archive-222.md), [230](bugs/archive-230.md), [231](bugs/archive-231.md), [232](bugs/archive-232.md), [233](bugs/archive-233.md), [240](bugs/archive-240.md), [241](bugs/archive-241.md), [242](bugs/archive-242.md), [243](bugs/archive-243.md), [244](bugs/archive-244.md), [245](bugs/archive-245.md), [246](bugs/archive-246.md), [247](bugs/archive-247.md) |
-| faults | [1](bugs/faults-1.md), [4](bugs/faults-4.md), [20](bugs/faults-20.md), [30](bugs/faults-30.md) |
+| archive | [1](bugs/archive-1.md), [2](bugs/archive-2.md), [3](bugs/archive-3.md), [4](bugs/archive-4.md), [5](bugs/archive-5.md), [6](bugs/archive-6.md), [7](bugs/archive-7.md), [8](bugs/archive-8.md), [9](bugs/archive-9.md), [10](bugs/archive-10.md), [11](bugs/archive-11.md), [12](bugs/archive-12.md), [13](bugs/archive-13.md), [14](bugs/archive-14.md), [15](bugs/archive-15.md), [16](bugs/archive-16.md), [17](bugs/archive-17.md), [18](bugs/archive-18.md), [19](bugs/archive-19.md), [20](bugs/archive-20.md), [21](bugs/archive-21.md), [22](bugs/archive-22.md), [23](bugs/archive-23.md), [24](bugs/archive-24.md), [25](bugs/archive-25.md), [26](bugs/archive-26.md), [27](bugs/archive-27.md), [28](bugs/archive-28.md), [29](bugs/archive-29.md), [30](bugs/archive-30.md), [31](bugs/archive-31.md), [32](bugs/archive-32.md), [33](bugs/archive-33.md), [34](bugs/archive-34.md), [35](bugs/archive-35.md), [36](bugs/archive-36.md), [37](bugs/archive-37.md), [38](bugs/archive-38.md), [39](bugs/archive-39.md), [40](bugs/archive-40.md), [41](bugs/archive-41.md), [42](bugs/archive-42.md), [43](bugs/archive-43.md), [44](bugs/archive-44.md), [45](bugs/archive-45.md), [46](bugs/archive-46.md), [47](bugs/archive-47.md), [48](bugs/archive-48.md), [49](bugs/archive-49.md), [50](bugs/archive-50.md), [51](bugs/archive-51.md), [52](bugs/archive-52.md), [53](bugs/archive-53.md), [54](bugs/archive-54.md), [55](bugs/archive-55.md), [56](bugs/archive-56.md), [57](bugs/archive-57.md), [58](bugs/archive-58.md), [59](bugs/archive-59.md), [60](bugs/archive-60.md), [61](bugs/archive-61.md), [62](bugs/archive-62.md), [63](bugs/archive-63.md), [64](bugs/archive-64.md), [65](bugs/archive-65.md), [66](bugs/archive-66.md), [67](bugs/archive-67.md), [68](bugs/archive-68.md), [69](bugs/archive-69.md), [70](bugs/archive-70.md), [80](bugs/archive-80.md), [81](bugs/archive-81.md), [82](bugs/archive-82.md), [83](bugs/archive-83.md), [84](bugs/archive-84.md), [90](bugs/archive-90.md), [91](bugs/archive-91.md), [92](bugs/archive-92.md), [93](bugs/archive-93.md), [94](bugs/archive-94.md), [95](bugs/archive-95.md), [110](bugs/archive-110.md), [120](bugs/archive-120.md), [121](bugs/archive-121.md), [122](bugs/archive-122.md), [123](bugs/archive-123.md), [124](bugs/archive-124.md), [125](bugs/archive-125.md), [130](bugs/archive-130.md), [131](bugs/archive-131.md), [132](bugs/archive-132.md), [133](bugs/archive-133.md), [134](bugs/archive-134.md), [135](bugs/archive-135.md), [136](bugs/archive-136.md), [140](bugs/archive-140.md), [141](bugs/archive-141.md), [142](bugs/archive-142.md), [150](bugs/archive-150.md), [170](bugs/archive-170.md), [171](bugs/archive-171.md), [172](bugs/archive-172.md), [173](bugs/archive-173.md), [174](bugs/archive-174.md), [175](bugs/archive-175.md), [176](bugs/archive-176.md), [177](bugs/archive-177.md), [178](bugs/archive-178.md), [179](bugs/archive-179.md), [180](bugs/archive-180.md), [181](bugs/archive-181.md), [182](bugs/archive-182.md), [183](bugs/archive-183.md), [184](bugs/archive-184.md), [185](bugs/archive-185.md), [190](bugs/archive-190.md), [191](bugs/archive-191.md), [192](bugs/archive-192.md), [193](bugs/archive-193.md), [194](bugs/archive-194.md), [200](bugs/archive-200.md), [201](bugs/archive-201.md), [202](bugs/archive-202.md), [203](bugs/archive-203.md), [204](bugs/archive-204.md), [210](bugs/archive-210.md), [211](bugs/archive-211.md), [212](bugs/archive-212.md), [213](bugs/archive-213.md), [214](bugs/archive-214.md), [215](bugs/archive-215.md), [220](bugs/archive-220.md), [221](bugs/archive-221.md), [222](bugs/archive-222.md), [230](bugs/archive-230.md), [231](bugs/archive-231.md), [232](bugs/archive-232.md), [233](bugs/archive-233.md), [240](bugs/archive-240.md), [241](bugs/archive-241.md), [242](bugs/archive-242.md), [243](bugs/archive-243.md), [244](bugs/archive-244.md), [245](bugs/archive-245.md), [246](bugs/archive-246.md), [247](bugs/archive-247.md), [3200](bugs/archive-3200.md), [3201](bugs/archive-3201.md), [3202](bugs/archive-3202.md), [3203](bugs/archive-3203.md), [3204](bugs/archive-3204.md), [3206](bugs/archive-3206.md) |
+| faults | [1](bugs/faults-1.md), [4](bugs/faults-4.md), [20](bugs/faults-20.md), [30](bugs/faults-30.md), [3402](bugs/faults-3402.md) |
 | handover | [1](bugs/handover-1.md), [2](bugs/handover-2.md), [3](bugs/handover-3.md), [4](bugs/handover-4.md), [5](bugs/handover-5.md) |
-| outside | [1](bugs/outside-1.md), [2](bugs/outside-2.md), [3](bugs/outside-3.md), [4](bugs/outside-4.md), [5](bugs/outside-5.md), [6](bugs/outside-6.md), [7](bugs/outside-7.md), [8](bugs/outside-8.md), [9](bugs/outside-9.md), [10](bugs/outside-10.md), [11](bugs/outside-11.md), [12](bugs/outside-12.md), [13](bugs/outside-13.md), [14](bugs/outside-14.md), [31](bugs/outside-31.md), [32](bugs/outside-32.md), [33](bugs/outside-33.md), [34](bugs/outside-34.md), [41](bugs/outside-41.md), [42](bugs/outside-42.md), [43](bugs/outside-43.md), [44](bugs/outside-44.md), [45](bugs/outside-45.md), [60](bugs/outside-60.md), [61](bugs/outside-61.md), [70](bugs/outside-70.md), [71](bugs/outside-71.md), [72](bugs/outside-72.md), [80](bugs/outside-80.md), [81](bugs/outside-81.md), [90](bugs/outside-90.md), [100](bugs/outside-100.md), [130](bugs/outside-130.md), [131](bugs/outside-131.md), [150](bugs/outside-150.md), [151](bugs/outside-151.md), [180](bugs/outside-180.md), [200](bugs/outside-200.md), [210](bugs/outside-210.md), [211](bugs/outside-211.md) |
+| outside | [1](bugs/outside-1.md), [2](bugs/outside-2.md), [3](bugs/outside-3.md), [4](bugs/outside-4.md), [5](bugs/outside-5.md), [6](bugs/outside-6.md), [7](bugs/outside-7.md), [8](bugs/outside-8.md), [9](bugs/outside-9.md), [10](bugs/outside-10.md), [11](bugs/outside-11.md), [12](bugs/outside-12.md), [13](bugs/outside-13.md), [14](bugs/outside-14.md), [31](bugs/outside-31.md), [32](bugs/outside-32.md), [33](bugs/outside-33.md), [34](bugs/outside-34.md), [41](bugs/outside-41.md), [42](bugs/outside-42.md), [43](bugs/outside-43.md), [44](bugs/outside-44.md), [45](bugs/outside-45.md), [60](bugs/outside-60.md), [61](bugs/outside-61.md), [70](bugs/outside-70.md), [71](bugs/outside-71.md), [72](bugs/outside-72.md), [80](bugs/outside-80.md), [81](bugs/outside-81.md), [90](bugs/outside-90.md), [100](bugs/outside-100.md), [130](bugs/outside-130.md), [131](bugs/outside-131.md), [150](bugs/outside-150.md), [151](bugs/outside-151.md), [180](bugs/outside-180.md), [200](bugs/outside-200.md), [210](bugs/outside-210.md), [211](bugs/outside-211.md), [3401](bugs/outside-3401.md) |
 | protocol | [1](bugs/protocol-1.md), [2](bugs/protocol-2.md), [3](bugs/protocol-3.md), [4](bugs/protocol-4.md), [5](bugs/protocol-5.md), [6](bugs/protocol-6.md), [7](bugs/protocol-7.md), [8](bugs/protocol-8.md), [9](bugs/protocol-9.md), [10](bugs/protocol-10.md), [11](bugs/protocol-11.md), [12](bugs/protocol-12.md), [13](bugs/protocol-13.md), [14](bugs/protocol-14.md), [15](bugs/protocol-15.md), [16](bugs/protocol-16.md), [17](bugs/protocol-17.md), [18](bugs/protocol-18.md) |
 | reads | [1](bugs/reads-1.md), [3](bugs/reads-3.md), [4](bugs/reads-4.md), [5](bugs/reads-5.md), [6](bugs/reads-6.md), [7](bugs/reads-7.md), [8](bugs/reads-8.md), [9](bugs/reads-9.md), [10](bugs/reads-10.md), [20](bugs/reads-20.md), [21](bugs/reads-21.md), [30](bugs/reads-30.md), [40](bugs/reads-40.md), [50](bugs/reads-50.md), [51](bugs/reads-51.md), [52](bugs/reads-52.md), [53](bugs/reads-53.md), [54](bugs/reads-54.md), [60](bugs/reads-60.md), [61](bugs/reads-61.md), [62](bugs/reads-62.md) |
-| repair | [1](bugs/repair-1.md), [2](bugs/repair-2.md), [3](bugs/repair-3.md), [4](bugs/repair-4.md), [5](bugs/repair-5.md), [6](bugs/repair-6.md), [7](bugs/repair-7.md), [8](bugs/repair-8.md), [9](bugs/repair-9.md), [10](bugs/repair-10.md), [11](bugs/repair-11.md), [12](bugs/repair-12.md), [13](bugs/repair-13.md), [14](bugs/repair-14.md), [15](bugs/repair-15.md), [16](bugs/repair-16.md), [17](bugs/repair-17.md), [18](bugs/repair-18.md), [19](bugs/repair-19.md), [20](bugs/repair-20.md), [21](bugs/repair-21.md), [22](bugs/repair-22.md), [23](bugs/repair-23.md), [24](bugs/repair-24.md), [25](bugs/repair-25.md), [26](bugs/repair-26.md), [27](bugs/repair-27.md), [28](bugs/repair-28.md), [29](bugs/repair-29.md), [30](bugs/repair-30.md), [31](bugs/repair-31.md), [32](bugs/repair-32.md), [33](bugs/repair-33.md), [34](bugs/repair-34.md), [35](bugs/repair-35.md), [36](bugs/repair-36.md), [37](bugs/repair-37.md), [38](bugs/repair-38.md), [39](bugs/repair-39.md), [40](bugs/repair-40.md), [41](bugs/repair-41.md), [42](bugs/repair-42.md), [50](bugs/repair-50.md), [51](bugs/repair-51.md), [52](bugs/repair-52.md), [53](bugs/repair-53.md), [60](bugs/repair-60.md), [70](bugs/repair-70.md), [71](bugs/repair-71.md), [80](bugs/repair-80.md), [81](bugs/repair-81.md), [90](bugs/repair-90.md), [91](bugs/repair-91.md), [92](bugs/repair-92.md), [93](bugs/repair-93.md), [100](bugs/repair-100.md), [110](bugs/repair-110.md), [120](bugs/repair-120.md), [121](bugs/repair-121.md), [122](bugs/repair-122.md), [130](bugs/repair-130.md), [131](bugs/repair-131.md), [132](bugs/repair-132.md), [133](bugs/repair-133.md), [140](bugs/repair-140.md), [141](bugs/repair-141.md), [150](bugs/repair-150.md), [151](bugs/repair-151.md), [170](bugs/repair-170.md), [171](bugs/repair-171.md), [172](bugs/repair-172.md), [173](bugs/repair-173.md), [180](bugs/repair-180.md), [181](bugs/repair-181.md), [190](bugs/repair-190.md) |
+| repair | [1](bugs/repair-1.md), [2](bugs/repair-2.md), [3](bugs/repair-3.md), [4](bugs/repair-4.md), [5](bugs/repair-5.md), [6](bugs/repair-6.md), [7](bugs/repair-7.md), [8](bugs/repair-8.md), [9](bugs/repair-9.md), [10](bugs/repair-10.md), [11](bugs/repair-11.md), [12](bugs/repair-12.md), [13](bugs/repair-13.md), [14](bugs/repair-14.md), [15](bugs/repair-15.md), [16](bugs/repair-16.md), [17](bugs/repair-17.md), [18](bugs/repair-18.md), [19](bugs/repair-19.md), [20](bugs/repair-20.md), [21](bugs/repair-21.md), [22](bugs/repair-22.md), [23](bugs/repair-23.md), [24](bugs/repair-24.md), [25](bugs/repair-25.md), [26](bugs/repair-26.md), [27](bugs/repair-27.md), [28](bugs/repair-28.md), [29](bugs/repair-29.md), [30](bugs/repair-30.md), [31](bugs/repair-31.md), [32](bugs/repair-32.md), [33](bugs/repair-33.md), [34](bugs/repair-34.md), [35](bugs/repair-35.md), [36](bugs/repair-36.md), [37](bugs/repair-37.md), [38](bugs/repair-38.md), [39](bugs/repair-39.md), [40](bugs/repair-40.md), [41](bugs/repair-41.md), [42](bugs/repair-42.md), [50](bugs/repair-50.md), [51](bugs/repair-51.md), [52](bugs/repair-52.md), [53](bugs/repair-53.md), [60](bugs/repair-60.md), [70](bugs/repair-70.md), [71](bugs/repair-71.md), [80](bugs/repair-80.md), [81](bugs/repair-81.md), [90](bugs/repair-90.md), [91](bugs/repair-91.md), [92](bugs/repair-92.md), [93](bugs/repair-93.md), [94](bugs/repair-94.md), [100](bugs/repair-100.md), [110](bugs/repair-110.md), [120](bugs/repair-120.md), [121](bugs/repair-121.md), [122](bugs/repair-122.md), [130](bugs/repair-130.md), [131](bugs/repair-131.md), [132](bugs/repair-132.md), [133](bugs/repair-133.md), [140](bugs/repair-140.md), [141](bugs/repair-141.md), [150](bugs/repair-150.md), [151](bugs/repair-151.md), [170](bugs/repair-170.md), [171](bugs/repair-171.md), [172](bugs/repair-172.md), [173](bugs/repair-173.md), [180](bugs/repair-180.md), [181](bugs/repair-181.md), [190](bugs/repair-190.md) |
 | sim | [1](bugs/sim-1.md), [2](bugs/sim-2.md), [3](bugs/sim-3.md), [4](bugs/sim-4.md), [5](bugs/sim-5.md), [6](bugs/sim-6.md), [7](bugs/sim-7.md), [8](bugs/sim-8.md), [9](bugs/sim-9.md), [10](bugs/sim-10.md), [11](bugs/sim-11.md), [12](bugs/sim-12.md), [13](bugs/sim-13.md), [14](bugs/sim-14.md), [20](bugs/sim-20.md), [21](bugs/sim-21.md), [22](bugs/sim-22.md), [23](bugs/sim-23.md), [24](bugs/sim-24.md), [25](bugs/sim-25.md) |
 | stewards | [1](bugs/stewards-1.md), [2](bugs/stewards-2.md), [3](bugs/stewards-3.md), [4](bugs/stewards-4.md), [5](bugs/stewards-5.md), [6](bugs/stewards-6.md), [7](bugs/stewards-7.md), [8](bugs/stewards-8.md), [9](bugs/stewards-9.md), [10](bugs/stewards-10.md), [11](bugs/stewards-11.md), [12](bugs/stewards-12.md), [13](bugs/stewards-13.md), [14](bugs/stewards-14.md), [15](bugs/stewards-15.md), [16](bugs/stewards-16.md), [17](bugs/stewards-17.md), [18](bugs/stewards-18.md), [19](bugs/stewards-19.md), [20](bugs/stewards-20.md), [21](bugs/stewards-21.md), [22](bugs/stewards-22.md), [23](bugs/stewards-23.md), [24](bugs/stewards-24.md), [25](bugs/stewards-25.md), [26](bugs/stewards-26.md), [27](bugs/stewards-27.md), [28](bugs/stewards-28.md), [29](bugs/stewards-29.md), [30](bugs/stewards-30.md), [31](bugs/stewards-31.md), [32](bugs/stewards-32.md), [33](bugs/stewards-33.md), [34](bugs/stewards-34.md), [35](bugs/stewards-35.md), [36](bugs/stewards-36.md), [37](bugs/stewards-37.md), [38](bugs/stewards-38.md), [39](bugs/stewards-39.md), [45](bugs/stewards-45.md), [50](bugs/stewards-50.md), [51](bugs/stewards-51.md), [52](bugs/stewards-52.md), [53](bugs/stewards-53.md), [54](bugs/stewards-54.md), [55](bugs/stewards-55.md), [60](bugs/stewards-60.md), [61](bugs/stewards-61.md), [62](bugs/stewards-62.md), [63](bugs/stewards-63.md), [70](bugs/stewards-70.md), [71](bugs/stewards-71.md), [72](bugs/stewards-72.md), [80](bugs/stewards-80.md), [90](bugs/stewards-90.md), [91](bugs/stewards-91.md), [100](bugs/stewards-100.md), [101](bugs/stewards-101.md), [102](bugs/stewards-102.md), [103](bugs/stewards-103.md), [110](bugs/stewards-110.md), [111](bugs/stewards-111.md), [112](bugs/stewards-112.md), [113](bugs/stewards-113.md), [114](bugs/stewards-114.md), [115](bugs/stewards-115.md), [120](bugs/stewards-120.md), [121](bugs/stewards-121.md), [122](bugs/stewards-122.md), [130](bugs/stewards-130.md), [131](bugs/stewards-131.md), [132](bugs/stewards-132.md), [133](bugs/stewards-133.md), [134](bugs/stewards-134.md), [135](bugs/stewards-135.md), [136](bugs/stewards-136.md) |
-| store | [1](bugs/store-1.md), [2](bugs/store-2.md), [4](bugs/store-4.md), [5](bugs/store-5.md), [6](bugs/store-6.md), [7](bugs/store-7.md), [8](bugs/store-8.md), [9](bugs/store-9.md), [10](bugs/store-10.md), [11](bugs/store-11.md), [12](bugs/store-12.md), [13](bugs/store-13.md), [14](bugs/store-14.md), [17](bugs/store-17.md), [18](bugs/store-18.md), [20](bugs/store-20.md), [21](bugs/store-21.md), [22](bugs/store-22.md), [23](bugs/store-23.md), [24](bugs/store-24.md), [30](bugs/store-30.md), [31](bugs/store-31.md), [32](bugs/store-32.md), [40](bugs/store-40.md), [41](bugs/store-41.md), [50](bugs/store-50.md), [51](bugs/store-51.md), [52](bugs/store-52.md), [53](bugs/store-53.md), [54](bugs/store-54.md), [55](bugs/store-55.md), [60](bugs/store-60.md), [70](bugs/store-70.md), [80](bugs/store-80.md), [90](bugs/store-90.md), [110](bugs/store-110.md), [111](bugs/store-111.md), [112](bugs/store-112.md), [114](bugs/store-114.md), [115](bugs/store-115.md), [120](bugs/store-120.md), [121](bugs/store-121.md), [130](bugs/store-130.md), [131](bugs/store-131.md), [140](bugs/store-140.md) |
+| store | [1](bugs/store-1.md), [2](bugs/store-2.md), [4](bugs/store-4.md), [5](bugs/store-5.md), [6](bugs/store-6.md), [7](bugs/store-7.md), [8](bugs/store-8.md), [9](bugs/store-9.md), [10](bugs/store-10.md), [11](bugs/store-11.md), [12](bugs/store-12.md), [13](bugs/store-13.md), [14](bugs/store-14.md), [17](bugs/store-17.md), [18](bugs/store-18.md), [20](bugs/store-20.md), [21](bugs/store-21.md), [22](bugs/store-22.md), [23](bugs/store-23.md), [24](bugs/store-24.md), [30](bugs/store-30.md), [31](bugs/store-31.md), [32](bugs/store-32.md), [40](bugs/store-40.md), [41](bugs/store-41.md), [50](bugs/store-50.md), [51](bugs/store-51.md), [52](bugs/store-52.md), [53](bugs/store-53.md), [54](bugs/store-54.md), [55](bugs/store-55.md), [60](bugs/store-60.md), [70](bugs/store-70.md), [80](bugs/store-80.md), [90](bugs/store-90.md), [110](bugs/store-110.md), [111](bugs/store-111.md), [112](bugs/store-112.md), [114](bugs/store-114.md), [115](bugs/store-115.md), [120](bugs/store-120.md), [121](bugs/store-121.md), [130](bugs/store-130.md), [131](bugs/store-131.md), [140](bugs/store-140.md), [3400](bugs/store-3400.md) |
 | transport | [1](bugs/transport-1.md), [2](bugs/transport-2.md), [3](bugs/transport-3.md), [4](bugs/transport-4.md), [5](bugs/transport-5.md), [6](bugs/transport-6.md), [7](bugs/transport-7.md), [8](bugs/transport-8.md), [9](bugs/transport-9.md), [10](bugs/transport-10.md), [11](bugs/transport-11.md), [12](bugs/transport-12.md), [13](bugs/transport-13.md), [14](bugs/transport-14.md), [15](bugs/transport-15.md), [16](bugs/transport-16.md), [17](bugs/transport-17.md), [18](bugs/transport-18.md), [19](bugs/transport-19.md), [20](bugs/transport-20.md), [21](bugs/transport-21.md), [22](bugs/transport-22.md), [23](bugs/transport-23.md), [24](bugs/transport-24.md), [25](bugs/transport-25.md), [26](bugs/transport-26.md), [27](bugs/transport-27.md), [28](bugs/transport-28.md), [29](bugs/transport-29.md), [30](bugs/transport-30.md), [40](bugs/transport-40.md), [41](bugs/transport-41.md), [42](bugs/transport-42.md), [43](bugs/transport-43.md), [44](bugs/transport-44.md), [45](bugs/transport-45.md), [46](bugs/transport-46.md), [47](bugs/transport-47.md), [48](bugs/transport-48.md), [49](bugs/transport-49.md), [50](bugs/transport-50.md), [51](bugs/transport-51.md), [60](bugs/transport-60.md), [62](bugs/transport-62.md), [63](bugs/transport-63.md), [64](bugs/transport-64.md), [65](bugs/transport-65.md), [70](bugs/transport-70.md), [80](bugs/transport-80.md), [90](bugs/transport-90.md), [110](bugs/transport-110.md), [130](bugs/transport-130.md), [140](bugs/transport-140.md), [160](bugs/transport-160.md), [170](bugs/transport-170.md), [172](bugs/transport-172.md), [180](bugs/transport-180.md), [190](bugs/transport-190.md), [191](bugs/transport-191.md), [200](bugs/transport-200.md), [220](bugs/transport-220.md) |
 | verdict | [1](bugs/verdict-1.md), [2](bugs/verdict-2.md), [3](bugs/verdict-3.md), [4](bugs/verdict-4.md), [5](bugs/verdict-5.md), [6](bugs/verdict-6.md), [7](bugs/verdict-7.md), [8](bugs/verdict-8.md), [9](bugs/verdict-9.md), [10](bugs/verdict-10.md), [11](bugs/verdict-11.md), [12](bugs/verdict-12.md), [13](bugs/verdict-13.md), [14](bugs/verdict-14.md), [15](bugs/verdict-15.md), [16](bugs/verdict-16.md), [17](bugs/verdict-17.md), [18](bugs/verdict-18.md), [19](bugs/verdict-19.md), [20](bugs/verdict-20.md), [21](bugs/verdict-21.md), [22](bugs/verdict-22.md), [23](bugs/verdict-23.md), [24](bugs/verdict-24.md), [25](bugs/verdict-25.md), [26](bugs/verdict-26.md), [27](bugs/verdict-27.md), [28](bugs/verdict-28.md), [29](bugs/verdict-29.md), [30](bugs/verdict-30.md), [40](bugs/verdict-40.md), [50](bugs/verdict-50.md), [60](bugs/verdict-60.md), [70](bugs/verdict-70.md), [80](bugs/verdict-80.md), [81](bugs/verdict-81.md), [90](bugs/verdict-90.md), [91](bugs/verdict-91.md), [92](bugs/verdict-92.md), [93](bugs/verdict-93.md), [94](bugs/verdict-94.md), [100](bugs/verdict-100.md), [101](bugs/verdict-101.md), [102](bugs/verdict-102.md), [103](bugs/verdict-103.md), [110](bugs/verdict-110.md), [111](bugs/verdict-111.md), [120](bugs/verdict-120.md), [121](bugs/verdict-121.md), [130](bugs/verdict-130.md), [131](bugs/verdict-131.md), [140](bugs/verdict-140.md), [141](bugs/verdict-141.md), [160](bugs/verdict-160.md), [161](bugs/verdict-161.md), [162](bugs/verdict-162.md), [163](bugs/verdict-163.md), [170](bugs/verdict-170.md), [171](bugs/verdict-171.md), [172](bugs/verdict-172.md), [173](bugs/verdict-173.md), [180](bugs/verdict-180.md) |
 | writes | [1](bugs/writes-1.md), [2](bugs/writes-2.md), [3](bugs/writes-3.md), [4](bugs/writes-4.md), [6](bugs/writes-6.md), [7](bugs/writes-7.md), [8](bugs/writes-8.md), [9](bugs/writes-9.md), [10](bugs/writes-10.md), [11](bugs/writes-11.md), [13](bugs/writes-13.md), [14](bugs/writes-14.md), [15](bugs/writes-15.md), [16](bugs/writes-16.md), [17](bugs/writes-17.md), [18](bugs/writes-18.md), [19](bugs/writes-19.md), [20](bugs/writes-20.md), [21](bugs/writes-21.md), [22](bugs/writes-22.md), [23](bugs/writes-23.md), [30](bugs/writes-30.md), [31](bugs/writes-31.md), [32](bugs/writes-32.md), [33](bugs/writes-33.md), [40](bugs/writes-40.md), [41](bugs/writes-41.md), [42](bugs/writes-42.md), [50](bugs/writes-50.md), [51](bugs/writes-51.md), [52](bugs/writes-52.md), [53](bugs/writes-53.md), [54](bugs/writes-54.md), [55](bugs/writes-55.md), [60](bugs/writes-60.md), [61](bugs/writes-61.md), [62](bugs/writes-62.md), [70](bugs/writes-70.md), [90](bugs/writes-90.md), [100](bugs/writes-100.md), [463](bugs/writes-463.md), [800](bugs/writes-800.md), [801](bugs/writes-801.md), [803](bugs/writes-803.md) |
 
 These were fixed after `df229703`:
 
+- [writes-804](bugs/writes-804.md): A write that had its votes before a `revoke` could be saved after it
+- [handover-441](bugs/handover-441.md): Rot in an unsaved write opened a gap while two other members were away
+- [reads-742](bugs/reads-742.md): If members could not take a proof from its reader, a fresh read could return an unsaved revision that the next did not
+- [repair-702](bugs/repair-702.md): Each new term could restart a leaver's wait, so `leave` had no bound amid outages
 - [stewards-340](bugs/stewards-340.md): Backups from before a change of council began a second history, and could replace the true one
-- [marks](marks.md): the design behind reads-360 to reads-365
+- [protocol-479](bugs/protocol-479.md): An exported proof was called unanchored once its stewards had been replaced
+- [protocol-490](bugs/protocol-490.md): With a genesis file from before a change of stewards, `verify` passed a proof whose bridge was altered
+- [reads-2400](bugs/reads-2400.md): A busy cohort's fork could be read with no mark
+- [writes-2401](bugs/writes-2401.md): `revoke` and a repeated `grant` could leave a proven write unsettled
+- [marks](marks.md): the design behind reads-360 to reads-365, and behind every caveat
 - [reads-360](bugs/reads-360.md): An unanchored delete took a folder off every list, with no mark
 - [reads-361](bugs/reads-361.md): After peers restarted, an unanchored revision was read with exit code 0
 - [reads-362](bugs/reads-362.md): `ls --blocks` passed a revision that `get` called unanchored
@@ -207,9 +201,7 @@ These were fixed after `df229703`:
 - [archive-422](bugs/archive-422.md): A mirror kept old bytes under the new time
 - [archive-423](bugs/archive-423.md): nginx took a cut listing for whole, and cached it for a year
 - [archive-426](bugs/archive-426.md): Under another user agent, `rclone --http-url` still deleted files in an outage
-- [archive-427](bugs/archive-427.md): A mirror misses a change that keeps the size, within one second
 - [archive-424](bugs/archive-424.md): A mirror lacked empty folders
-- [archive-430](bugs/archive-430.md): A mirror is stuck once a file has become a folder, or the reverse
 - [stewards-428](bugs/stewards-428.md): `reseed -o` took a change of stewards out of the file that it replaced
 - [stewards-429](bugs/stewards-429.md): `reseed` left a published genesis with no seeds
 - [stewards-433](bugs/stewards-433.md): `reseed -o` published the former host name of a seed, and not the new one
@@ -223,6 +215,10 @@ These were fixed after `df229703`:
 - [reads-891](bugs/reads-891.md): With the stewards down, deleted names added a whole timeout to `ls`, `add` and `put`
 - [archive-892](bugs/archive-892.md): `put --timeout` over a deleted name said that no member had answered
 - [transport-893](bugs/transport-893.md): With UDP dropped, a new client 0.7 s away got unconfirmed reads
+- [transport-744](bugs/transport-744.md): Members went on naming a cache that lies
+- [faults-31](bugs/faults-31.md): A large crowd was now and then slow just after some of its caches had died
+- [reads-1500](bugs/reads-1500.md): In a small network, a crowd that nearly fills the caches' lines had most of its reads refused
+- [transport-181](bugs/transport-181.md): When every line was full, caches added to the load
 - [reads-894](bugs/reads-894.md): A read gave up on a cohort's leavers after one search that ran out of time
 - [reads-460](bugs/reads-460.md): If a cohort's members all leave on slow lines, saved blocks cannot be read until the bytes have moved
 - [reads-1030](bugs/reads-1030.md): Reads were still refused if the leavers were busy, or had left before the write-off time
@@ -272,6 +268,11 @@ These were fixed after `df229703`:
 - [writes-71](bugs/writes-71.md): Two liars can spend a write's wait for a term on searches
 - [archive-473](bugs/archive-473.md): `add` saves a partly unmounted tree as if its files had been deleted
 - [reads-476](bugs/reads-476.md): A home of `7df0df12` that lost its `floors` before the upgrade does not miss them
+- [archive-425](bugs/archive-425.md): `wget -r` leaves a listing in the place of a stored `index.html`
+- [archive-601](bugs/archive-601.md): With `--reject`, `wget` skips files of a broken listing behind a caching proxy
+- [archive-764](bugs/archive-764.md): `wget -r -c` takes an older listing of the same length for the newest
+- [archive-1011](bugs/archive-1011.md): `wget -r` skips a subfolder that a stored page names as something else
+- [archive-1013](bugs/archive-1013.md): `wget -r` cannot copy files with certain names
 - [archive-435](bugs/archive-435.md): Two flags of `wget` name every copy `NAME?revision=N`
 - [archive-436](bugs/archive-436.md): Adding `photos` empties the mirror of `photos/2020/june`
 - [archive-602](bugs/archive-602.md): `wget -r` skipped files after a listing broke off
@@ -288,6 +289,14 @@ These were fixed after `df229703`:
 - [archive-520](bugs/archive-520.md): In an outage, `put` called sound input bad
 - [handover-522](bugs/handover-522.md): A gap is written off while members that returned just in time are being merged
 - [stewards-624](bugs/stewards-624.md): A removed inviter's invitation is called cancelled, and admits once that inviter returns
+- [stewards-483](bugs/stewards-483.md): An expired invitation works again if three stewards of four set their clocks back
+- [stewards-700](bugs/stewards-700.md): An expired invitation works again if every steward's clock is set back
+- [stewards-472](bugs/stewards-472.md): If every steward is restored from a backup or excused with `--without` while no running peer holds a later epoch, the ledger forgets what was agreed since, and an epoch can be signed twice
+- [stewards-475](bugs/stewards-475.md): A store that is restored from a backup goes unnoticed if all the stewards have lost their marks
+- [stewards-1200](bugs/stewards-1200.md): One lying steward can have an invitation admit that expired while the stewards were off
+- [stewards-844](bugs/stewards-844.md): If two stewards of four forget their votes in mid-block while the other two have different locks, the ledger stops
+- [outside-1007](bugs/outside-1007.md): After a steward has been replaced, one taken port keeps `up` from resuming
+- [stewards-491](bugs/stewards-491.md): Founders that are restored from before a change of council, and hear from nobody, begin a second ledger
 - [stewards-900](bugs/stewards-900.md): One clock that is left ahead has valid invitations refused
 - [stewards-901](bugs/stewards-901.md): A larger `--max-disk` does not end a full peer's wait where its invitation caps its capacity
 - [stewards-467](bugs/stewards-467.md): A peer that is smaller than a seat takes one and drops it, for ever
@@ -341,6 +350,11 @@ These were fixed after `df229703`:
 - [store-1050](bugs/store-1050.md): After a failed sync a repeated `add` succeeded for a revision that was only in memory
 - [store-1051](bugs/store-1051.md): A disk whose syncs took 11 s was called hung
 - [store-1052](bugs/store-1052.md): A repeated `add` took a revision for saved while its proof awaited its sync
+- [store-1301](bugs/store-1301.md): The verdict was `ok` while restarted members and liars together stopped a cohort's writes
+- [store-820](bugs/store-820.md): A disk that was mounted again cost its store the id, and a new store began in the bare mount point
+- [store-944](bugs/store-944.md): A failed sync whose records cannot be read back keeps synced revisions from being served
+- [store-1053](bugs/store-1053.md): A member cannot hand over a vote whose proof a failed sync has cut off
+- [store-1300](bugs/store-1300.md): One flipped bit in a file of settings kept a peer from starting
 - [verdict-489](bugs/verdict-489.md): `findings` goes on calling a mended revision lost if the one peer that alleged the loss has lost its seat
 - [stewards-562](bugs/stewards-562.md): Two seconds of I/O errors made all stewards set a sound ledger aside
 - [archive-640](bugs/archive-640.md): `restore` replaced a home's own files
@@ -351,6 +365,10 @@ These were fixed after `df229703`:
 - [repair-541](bugs/repair-541.md): A peer that had moved was blamed for an omission while the stewards were stuck
 - [stewards-661](bugs/stewards-661.md): After a power cut, one steward with an unreadable file stopped the ledger
 - [verdict-662](bugs/verdict-662.md): With a short `--timeout`, `findings` passed off a few peers as the whole network
+- [verdict-1100](bugs/verdict-1100.md): A cohort of newcomers that fill their seats slowly is called `damaged`
+- [verdict-2300](bugs/verdict-2300.md): Losses reached the ledger while every peer ran
+- [verdict-2301](bugs/verdict-2301.md): The verdict was `ok` while full members and liars together stopped a cohort's writes
+- [verdict-2302](bugs/verdict-2302.md): The ledger did not confirm a loss that three members reported
 - [verdict-1040](bugs/verdict-1040.md): A gateway said `ok` between two of its own writes that were both refused
 - [reads-627](bugs/reads-627.md): A read that raced a put over a tombstone was refused at once
 - [archive-628](bugs/archive-628.md): A `move` that mends a lost copy can leave the block on that old revision
@@ -362,6 +380,19 @@ These were fixed after `df229703`:
 - [archive-1001](bugs/archive-1001.md): `add` saved a disk's files as deleted if its mount point had become a link
 - [archive-1002](bugs/archive-1002.md): A gateway's token was published through a link, stdin or `PUT`
 - [archive-1003](bugs/archive-1003.md): The reading room kept its verdict when a receipt was replaced and chosen again
+- [archive-1600](bugs/archive-1600.md): `gc` erased the chunks of a folder whose holders were only away
+- [archive-1601](bugs/archive-1601.md): `restore` began a large file again
+- [archive-1602](bugs/archive-1602.md): `add` published the draft of a killed restore
+- [archive-1603](bugs/archive-1603.md): A file that vanished during `add` counted as bad input
+- [archive-2001](bugs/archive-2001.md): A repeated import listed S3 versions that the old network had deleted
+- [archive-2002](bugs/archive-2002.md): `orders` and `cancel` missed the orders on some S3 objects
+- [archive-2003](bugs/archive-2003.md): A null version that `cancel` brought back could be read as null, but not deleted so
+- [archive-2004](bugs/archive-2004.md): An output could replace the genesis or the layout of a local network
+- [archive-920](bugs/archive-920.md): `add` misses an unmounted disk behind a marker file if no record tells of it
+- [archive-1014](bugs/archive-1014.md): On exFAT, `add` takes a folder whose files were moved out for an unmounted disk
+- [archive-765](bugs/archive-765.md): `restore` can replace the files of a home whose key is not in sight
+- [archive-766](bugs/archive-766.md): On an overlay over tmpfs, `add` misses another user's mapping
+- [archive-313](bugs/archive-313.md): The added folder's own permissions and time are not kept
 - [archive-1017](bugs/archive-1017.md): `add` went on if the top of a tree had lost its entries and the record of mounts could not be read
 - [archive-1012](bugs/archive-1012.md): `wget -r` saved `a%20b` as `a b`, over the file of that name
 - [client-1018](bugs/client-1018.md): `IfUnwritten` without `IfAbsent` wrote with no condition
@@ -379,3 +410,5 @@ These were fixed after `df229703`:
 - [archive-771](bugs/archive-771.md): `add` could report a conflict after it had taken effect
 - [archive-772](bugs/archive-772.md): `Archive.Folders` did not doubt a forked or unanchored list
 - [stewards-629](bugs/stewards-629.md): A steward whose log of consensus could not be read spun, and ignored SIGTERM
+- [archive-2000](bugs/archive-2000.md): At the quota, S3 could not abort an upload, or delete some of a key's versions and keep others
+- [archive-3100](bugs/archive-3100.md): A move that brought a part of the list of folders left it without its gap

@@ -2,7 +2,7 @@
 
 **What ships.** A manifest is the root of a B-tree of all the folder's paths. Small files lie together in packs, large ones are cut by a rolling hash, and each chunk is stored with zstd if that helps.
 Every hash is of plain bytes. Only the manifest has a quorum and a floor. Chunks are named by folder, and one whose cohort stalls goes to another.
-Nothing frees chunks yet, but [the format is made for it](#freeing-space). [The specification](../docs/spec/folders.md) has the details, and the code is the public package [`archive`](../archive).
+[Another entry](freeing-space.md) says how they are freed. [The specification](../docs/spec/folders.md) has the details, and the code is the public package [`archive`](../archive).
 
 The figures here are from `b1b6fac` or an earlier commit.
 
@@ -47,7 +47,7 @@ Late means a second, and three times the age of the oldest transfer that has lat
 
 We could have recorded the name in the chunk's parent. But then a page could not be hashed until its uploads had ended, and a lost chunk could not be mended elsewhere without a new manifest.
 The price is that a diverted chunk costs its readers one more read, and that the next `add` uploads it again under its first name.
-The manifest has only one place, so a stall there still makes an `add` fail, though its chunks are saved. The list of folders has [supplements](../docs/spec/folders.md#the-list-of-folders) in other cohorts.
+The manifest has only one place, so a stall there still makes an `add` fail, though its chunks are saved.
 
 With 3 of 12 peers paused, `add` of Go's tree took 16 s on loopback against 3.5, and diverted 178 chunks. That includes a wait for the manifest's own cohort to be mended.
 Through 2 Mbit/s, 4 MB took 19 s and diverted none. Both are single runs.
@@ -67,34 +67,6 @@ A file of 57 MiB of random bytes took 15.1 s to store and 12.1 s to restore, whe
 
 A million files in one folder, a tenth of them with a few bytes and the rest empty, took 171 MiB of memory to add, 80 to restore, and 78 to list.
 Most of that is the folder's sorted names, so it grows with the largest folder and not with the tree. Since [archive-121](bugs/archive-121.md), a restore also keeps some 25 bytes for each file of the tree.
-
-## Freeing space
-
-This is a design, of which the format's part is built: every blob names a **space**, and every manifest names the space that is **open** for new chunks.
-A space belongs to one folder name. The first is a hash of the name and of the revision that the folder replaced, if any. So an interrupted `add` finds its chunks again, and a folder that is deleted and added again does not.
-
-To free a chunk is to claim that nothing needs it. With chunks shared by a whole collection, that rests on every list being complete, and three liars in any one cohort could hide a manifest.
-Counting references takes a conditional write for each chunk. Naming chunks by upload is safe, but two writers who race must then upload everything twice. Spaces are uploads that last until the next `gc`.
-
-`add` must first come to keep two rules.
-
-1. It uploads only to the open space of the manifest that it began from, its **parent**. It may name a chunk in another space only if the parent does. Today it never does, which is safe, but would upload the whole folder again after each `gc`.
-2. It commits only if the parent is still the newest. After a conflict it takes the new parent and walks again, which uploads nothing if the space is the same. Today its write has no condition.
-
-`gc` then does this for one folder.
-
-1. **Close the space.** Commit the same tree with a new open space, on condition of its parent. A tombstone does as well. By the two rules, no later manifest can name a chunk of a closed space unless this one does.
-   An `add` that is under way conflicts, and one that was abandoned can never commit.
-2. **Mark.** Follow the parents from there, back to the oldest revision that is kept, and note every chunk that they name. Each signed proposal names its parent, so a liar cannot leave one out unnoticed.
-   If a revision or a page cannot be had, or a revision had no condition, or there is a gap or a fork, free nothing.
-3. **Sweep.** Delete and prune the other chunks of closed spaces, under all eight names. They are found by walking the revisions that are to be pruned, and, for an abandoned `add`, by listing the space's prefix in the catalogue.
-   A list that is incomplete only leaves garbage behind.
-
-A crash at any point leaves garbage and nothing worse. What remains is a manifest's cohort with more than f liars, which can let a stale `add` commit after the space has closed.
-Time covers that: orders to prune wait out the collection's retention, and `gc` cancels them if it finds such a revision. An `add` that has run for longer than the retention asks about its chunks again before it commits.
-
-An S3 object can be a manifest with one entry and a space of its own. Its parts are blobs, which one list joins without copying, and to abort an upload is to sweep its space. A copy must copy the chunks.
-Chunks in the first format are shared by the whole collection, and can never be freed safely.
 
 ## Receipts
 

@@ -2,7 +2,7 @@
 
 **What ships.** Once a minute a peer reads one random piece from a neighbour, from a new socket and under a made-up identity, with the requests that a reader sends. One audit in four is repeated by a **witness**, a peer that is not that neighbour's neighbour, and that shows a reader's pass.
 After a failure the auditor asks, under its own name, whether the neighbour has the revision. Three unexcused failures, or t witnesses in a row, are reported as an omission, and the stewards are asked to look.
-The code is [`repair/audit.go`](../internal/protocol/repair/audit.go) and [`witness.go`](../internal/protocol/repair/witness.go). [Eviction](eviction.md) still takes a self-contradiction or a vote.
+The code is [`repair/audit.go`](../internal/protocol/peer/repair/audit/audit.go) and [`witness.go`](../internal/protocol/peer/repair/audit/errands.go). [Eviction](eviction.md) still takes a self-contradiction or a vote.
 
 | the member | is excused | is reported after (simulated) |
 |---|---|---|
@@ -13,7 +13,7 @@ The code is [`repair/audit.go`](../internal/protocol/repair/audit.go) and [`witn
 | is silent or busy | for twice the time after which the dead are unseated | a little over 20 minutes (calculated) |
 
 The simulated figures are for ten such liars among 100 peers with the public timers, in one seed. No honest peer was reported. A stand-in's bare seat is not audited.
-On real packets with the local timers, 28 peers reported a liar that watched its callers' addresses after 13 s (measured, one run). [The forecast](../docs/scale.md) of yearly loss uses these times.
+On real packets with the local timers, 28 peers reported a liar that watched its callers' addresses after 13 s (measured, one run). [An earlier forecast](year.md#what-it-replaced) of yearly loss used these times.
 
 The figures here are from `b1b6fac` or an earlier commit.
 

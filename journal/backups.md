@@ -82,4 +82,4 @@ It gives a wrong answer only if such members and the liars are over f in one coh
 | Note when the store's files were created | That sees `cp` and `tar`, but not a snapshot of the disk or `rsync`, and it takes a folder that was only moved for a backup. |
 
 A lying steward cannot hide a mark that won a lease, since an honest steward is in both quorums, unless that one has only the number, from a file of an earlier version.
-And the marks are gone if all the stewards lose them at once.
+If all the stewards lose their marks at once, [no store that starts is believed](bugs/stewards-475.md).

@@ -32,6 +32,21 @@ Its first form switched off the last founder, wiped a second steward and stopped
 Our reading: CometBFT takes a new council two blocks late, so the old one still had a block to decide, and two of its five were gone for good. No consensus survives that. The test now has the same faults, but waits for a steward
 to catch up before the next one fails, and the operator's guide says to do likewise.
 
+## When no bridge can be checked
+
+`verify` had to say yes or no where the file and the genesis are of different councils. It called a sound proof with no bridge unanchored ([protocol-479](bugs/protocol-479.md)), passed an altered bridge ([protocol-490](bugs/protocol-490.md)), and called a proof by newer stewards invalid. All three are now `unchecked`.
+
+| option | why, or why not |
+|---|---|
+| A fifth `proof.Verdict` | Peers, readers and the specification's vectors order verdicts, and must go on treating such a proof as they do. |
+| **A flag beside the verdict,** which programs that check files print in its place | Chosen. It is set only if bridges could make the proof sound, so a late stamp stays `unanchored`. |
+| Exit with 9 for an unknown council too | `--allow-unconfirmed` would then pass a file of which no signature was checked. It exits with 4. |
+| Call every unknown council unchecked | One flipped bit in that field would no longer give 7. So `verify` first tries the signatures under each council that it knows. |
+| `--refresh` reads the revision again | The block may be pruned, or its cohort gone. A bridge needs only one steward. |
+| `--refresh` rewrites the file | Not built. It would change evidence in place, and `get --proof` or `receipt` gives a bridged copy while the revision is kept. |
+
+Stewards now give anybody the bridges of up to two epochs, which costs about as much as the volume that anybody could already ask for. A true bridge proves itself. That an epoch has none takes the word of more stewards than can lie, and the verdict is then `unanchored`.
+
 ## What is left
 
-A proof file that was exported before the change has no bridge, and is valid but unanchored once its signers have gone. A peer with a year of ten-minute stamps needs about 17 hours to bridge them all (calculated).
+A peer with a year of ten-minute stamps needs about 17 hours to bridge them all (calculated).

@@ -96,7 +96,7 @@ What we got wrong:
 | what | last in |
 |---|---|
 | the gate (`client/gate.go`) | `d72abd3` |
-| dozing; `piece/haul.go` and its window; the fetchers in `quorum/patience.go`, `quorum/pieces.go`, `repair/audit.go` and `hot/spread.go` | `3d72761` |
+| dozing; `piece/haul.go` and its window; the fetchers in `quorum/wait_times.go`, `quorum/pieces.go`, `repair/audit.go` and `hot/spread.go` | `3d72761` |
 | holding calls back at the members' request (`quorum/strain.go`) | `61b6760` |
 | resting a cohort, and holding writes by the delay of reads | `ec05af4` |
 | `wire.Strain`; the fork at 20 ms (`rpc.Distance`) | `314c2e9` |

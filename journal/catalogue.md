@@ -1,7 +1,7 @@
 # Listing blocks
 
 **What ships.** No list is stored. Members answer ordered range queries from the proofs that they hold, and `Client.List` merges the cohorts' pages. [The design](../docs/design.md#listing) has the rules.
-That is the first step of a catalogue. [The plan](#the-plan) has the rest: the list of folders is still the old one, and there is no `Watch` and no listing by HTTP.
+`Client.Watch` follows it, and the gateway serves it. [The plan](#the-plan) has the rest.
 
 ## The problem
 
@@ -33,7 +33,7 @@ The rates of 1 and 2 are from an earlier trial of their writes alone, which was 
 | commands that write once | contend for the root | each needs a journal that readers must find, which is a shared root again | nothing to do |
 | grantees | can spoil the root, and cannot prune old pages | cannot prune what they compact | nothing to do |
 | blocks from `7df0df12` | a writer must rebuild | a writer must rebuild | listed at once |
-| space | a tombstone for each old page | a tombstone for each old entry's block | none on disk yet |
+| space | a tombstone for each old page | a tombstone for each old entry's block | a key in the index for each block |
 | one cohort is lost | all is unlisted if it had the root | a tail or a page is missing | only its own blocks are missing |
 | requests for a page | a few reads | a few reads, and one for each live journal | **seven for each cohort** |
 
@@ -71,32 +71,74 @@ Nothing that destroys data may rest on a listing alone. `gc` does not: it decide
 A member whose claim a read does not bear out loses its whole list and its vote, so a page of inventions costs one read. It must lose both. If it kept its vote, an honest member that was wrongly doubted could confirm a page without the write that it alone had shown.
 A page must be full unless it is the last, so nobody can slow a listing by sending short ones. The word that a member is still indexing prolongs the wait only while more than f say it.
 
+## Names on disk
+
+At first a member read a collection's names from its log after every start, and kept them in 128 MiB of memory. That is about three hours for a million on a spinning disk (calculated at 10 ms a read), and a larger collection could not be listed.
+The index now has a key for each name. We had planned to put the name in the block's head too, so that a release could delete the key. But every write rewrites the head, and every read decodes it. Instead a listing passes over the names of released blocks, and upkeep drops them slowly.
+
+With a million names in one store, a start and the first page now take 0.11 s, where indexing took 20, and a page of 100 takes 1.1 ms (`BenchmarkNames`, in memory).
+In three alternating runs on `up`, on two cores, 5,000 writes of 1 KB took 16.7, 18.4 and 16.7 s, against 18.2, 18.1 and 17.0 s with neither the key nor the ring. The noise is larger than any cost.
+
+## Folders
+
+The list of folders was a few shared blocks that every `add` rewrote on a condition, with supplements for when their cohort stalled, and marks for gaps that a rewrite would have hidden.
+
+| in its place | verdict |
+|---|---|
+| List all blocks, and have members say which begin like a manifest | No write at all. But each `ls` reads the start of a million blocks, a folder whose cohort is lost cannot even be named, and `gc` cannot find an abandoned first `add`. |
+| **A label for each folder, written once with no condition** | Chosen. Writers share nothing, and a gap stays in the charter, where no write can hide it. |
+
+At first that made `ls` cost what any listing does, where it had been a few reads. The labels now have [a shelf](#large-networks).
+
+## Watching
+
+To list again and compare costs the whole collection at each look. So a member keeps a ring of its latest proofs, and a watcher asks what is new in it. It begins from the middle of the ring and not from its end, or it could miss a write that was half saved while it listed.
+It polls. A request that waits would be quicker and cheaper when idle, but would hold one of the two workers that handovers share.
+On `up`, on two cores, a watcher had 9,000 blocks after 2.6 s, and each later write 0.5 s after it.
+
 ## The plan
 
 Each step lands alone.
 
-1. **Keep the names on disk.** Today a member reads one record of the log for each block after every start, which on a spinning disk is about three hours for a million (calculated at 10 ms a read). Names beyond its 128 MiB [spill into the index](bugs/store-484.md), but are read again too.
-   Add a keyspace of collection and name to the index, and put the name and the tombstone's flag in the head, so that `setHead` can add and delete the key. Fill it for old stores in upkeep, with the cursor in the state, and answer `Indexing` until then. `Store.Names` and the messages stay as they are. Measure the write rate again, since this adds a key for each new block.
-2. **Pass over what is not wanted.** Tombstones are sent, since one member's must outweigh another's old revision, so a prefix with a million deleted names is slow to list. Let members leave out those that have a certificate, and let the tally read any name that not all vouching members list.
+1. **Pass over what is not wanted.** Tombstones are sent, since one member's must outweigh another's old revision, so a prefix with a million deleted names is slow to list. Let members leave out those that have a certificate, and let the tally read any name that not all vouching members list.
    Add a delimiter to a successor of `ListNames`. Until then a caller skips a common prefix by giving it, with the byte 0xff, as `After`, at one sweep for each.
-3. **Folders.** A folder is a block whose bytes are a manifest. List the names outside `.lanternpost/`, and have members mark those that begin with a manifest's magic, so that `ls` reads only those. Switch `ls` and the gateway, then stop writing the old list, then delete its code.
-4. **End a gap.** A cohort's gap marks every listing for as long as its charter has it, so S3 would answer 503 for good. There is no index to rebuild, but the owner needs a way to accept the loss: a reserved block that names the prefix and the gap's last term, which `List` reads only when it meets a gap.
-5. **`Watch`.** Give each member a counter of changes and a bounded ring of the latest names, and a request that waits until the counter moves. Settle each name that it reports by the same tally.
-   A watcher that hears t members of each cohort misses no saved write. After a new term, a restart or an overrun of the ring, it lists that cohort again and compares. So it delivers each block's newest revision at least once, and no order between blocks.
-6. **HTTP and S3.** `Listing.Next` is the continuation token, and any caveat is a 503. A listing has no ETags or dates. Add the content root to `Named`, and let members send the first bytes of small blocks, to be agreed on like the rest.
-   An S3 key of up to 1,024 bytes does not fit in a name. Keep its first 400 bytes for the order, add a hash if it is longer, and sort those few after reading them.
-7. **Tests that are missing.** The simulator's clients do not know `ListNames`, and the checker does not judge listings. Only `e2e/list_test.go` does, through faults, lies, splits and merges.
+2. **S3.** A listing has no ETags or dates, so the gateway reads each object once. Members could send the first bytes of small blocks, to be agreed on like the rest.
+3. **Tests that are missing.** The simulator's clients do not know `ListNames`, and the checker does not judge listings. Only `e2e/list_test.go` does, through faults, lies, splits and merges.
    A liar is also forgotten between pages, so it can cost a slow read on each.
 
 ### Large networks
 
-A page takes 112 requests among 16 cohorts, 448 among 64, and about 460,000 among the 65,536 of 40,000 peers. At 32 cohorts at once and 100 ms a round trip, that is 0.8 s for 256 cohorts and over three minutes for the last (calculated). So this suits S3 up to a few hundred cohorts.
-Past that there are two remedies, and neither adds a write. Neither has been tried.
+A page takes seven requests for each cohort, which is about 460,000 among the 65,536 cohorts of 40,000 peers, and one cohort that is down leaves it unconfirmed.
+Where we choose the names, we now end each with the first number that puts its id on [a shelf](../docs/spec/folders.md#shelves), and list only that. It adds no write, and peers and proofs know nothing of it.
 
-- **Keep a bucket's names in few cohorts.** An S3 gateway chooses its blocks' names. It can append the first counter that makes the id fall in a span which is fixed when the bucket is made. For 16 cohorts of 65,536 that is 4,096 hashes on average, under a millisecond, and a reader works out the same name.
-  `List` then covers that span alone, which its `cover` already can, and still shows every saved write. Chunks stay spread over the network. The price is that 16 cohorts bound the bucket's rate of writes. We would do this first.
-- **A compacted index for other collections.** One sweep with full pages gets a million names from 65,536 cohorts, since each has about 15. Whoever has swept can save the result as sorted pages under one root, with its date.
-  That answers in a few reads, but is always unconfirmed, and any writer can make it again. Its old pages need `gc`.
+Our first plan was one span of 16 cohorts among 65,536. But in any network of up to 4,096 cohorts that span is a single cohort, which would take all of a bucket's writes, and run into its share of the quota after 64 MiB.
+So a shelf fixes the *last* of an id's first 16 bits. Its spans lie evenly among the cohorts, and in a network of up to 128 a bucket is spread exactly as it was. These figures are calculated, but for the 56 µs, which `BenchmarkName` gives.
+
+| spans | to work out a name | requests for a page | objects of 4 KiB that fit under any quota's shares | a lost cohort takes | used for |
+|---|---|---|---|---|---|
+| 4 | 1.8 ms | 28 | 42,000 | a quarter | labels, buckets, uploads |
+| 16 | 0.45 ms | 112 | 170,000 | a sixteenth | parts |
+| 128 | 56 µs | 896 | 1.3 million | 0.8% | objects |
+
+A lost cohort is less likely to have any of a bucket, and then has more of it, so the expected loss is the same. A lost label loses no folder: `ls --blocks` still shows it. A bucket takes the writes of 128 cohorts, which is far more than a gateway sends. Past 65,536 cohorts, these listings grow with the network again.
+A name's number depends on the collection's key, which we noticed only on reading `import`. That now works the numbers out again, and a space of chunks follows from the name without its number.
+The lists of earlier releases have fixed names, so `ls` also asks the six cohorts of those.
+
+Other names are the user's own, and need every cohort. A sweep used to ask 32 at once, and now goes up to 512 while they answer briskly. One through all names asks for up to a million a page.
+
+We measured on 2,048 cohorts, as 28 real peers on four cores with 20 folders and 200 objects. The delay of 100 ms was added to each reply in the client. There were one to three runs of each.
+
+| | before | after |
+|---|---|---|
+| `ls`, on loopback | 3.7 and 4.9 s | 0.29 and 0.17 s |
+| the same at 100 ms, for a new reader | 20.9 s, 38,292 requests | 1.4 s, 706 |
+| and once it has the routes | 7.8 s, 14,476 | 0.22 s, 210 |
+| `ListObjects`, on loopback | 3.6, 1.3 and 1.2 s | 0.20, 0.09 and 0.07 s |
+| `ListBuckets` | 1.1 to 2.3 s | 0.02 s |
+| 20 names from every cohort at 100 ms, with routes | 7.2 s | 1.9 and 2.1 s |
+
+A new reader took 8.1 s for the last, with the processors full. At those rates 65,536 cohorts would take one to four minutes. No slow line was tried.
+Whoever has swept could save the result as sorted pages. That would answer in a few reads, but never be confirmed, and was not built.
 
 ## Our wrong guesses
 

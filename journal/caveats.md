@@ -1,7 +1,7 @@
 # An answer with a caveat
 
 **What ships.** A read that is unconfirmed, has a gap, is forked or is unanchored is still delivered. The commands then exit with 9, and in Go the answer comes with a `client.Caveat` as its error.
-One function, `Block.Caveat`, decides for both.
+[One function](marks.md) decides for both.
 
 ## The problem
 
@@ -26,3 +26,13 @@ The gateway, the commands and the lab pass caveats on by other means. They ask o
 
 A read during a handover, or with three members slow, now fails a careless caller though its answer was most likely the newest. It takes no more time or messages.
 An empty list in JSON still exits with 4 if it may lack something, since with `--allow-unconfirmed` it would have no item in which to say so.
+
+## The gateway refuses too
+
+At first the gateway put a caveat in headers, and was strict only for `rclone`. In an outage `wget` then put an outdated file over a newer copy, and exited with 0. Few callers read headers, so such an answer now gets 503 unless the request allows it.
+
+| option | verdict |
+|---|---|
+| Make every read strict | An outage costs each request its whole timeout, and the refusal can name no revision. |
+| Judge the ordinary read | Three members that are some tens of milliseconds late cause a 503. |
+| **Judge the ordinary read, and try a strict one for 2 s before refusing** | Chosen. A confirmed read costs nothing more, and the refusal links to what is proven. |

@@ -30,7 +30,7 @@ The earlier trial lost three real losses. Two are now reported as losses: the wr
 
 ## Cost
 
-A small write takes about 11% more processor time. These are alternate runs of `lanternlab bench --ops put --sizes 4096 --duration 3s`, on four cores of a machine whose other cores were busy. Large writes were not measured. On 32 idle cores, and with all the other changes since `7df0df12`, [the cost is higher](../docs/performance.md#against-the-last-release).
+A small write takes about 11% more processor time. These are alternate runs of `lanternlab bench --ops put --sizes 4096 --duration 3s`, on four cores of a machine whose other cores were busy. Large writes were not measured. On 32 idle cores, and with all the other changes since `7df0df12`, [the cost is higher](earlier-figures.md#after-the-fixes-of-wrong-answers).
 
 | | CPU ms for each write | writes a second |
 |---|---|---|
@@ -57,5 +57,5 @@ The job that makes certificates first looked only at new revisions, and at all o
 
 - A certificate in a store proves nothing until it is checked. Whatever is to rely on one must use `isCertified`.
 - No certificate is no proof that a revision was not saved. To let a proposal expire [takes more than this](expiry.md).
-- `inherit` stays. Without it, more held-back proofs would end as `unbacked`, and a saved write whose proof had reached few would have fewer copies.
+- `inherit` [has gone](expiry.md), so more held-back proofs end as `unbacked`.
 - If a liar leaves a certificate out of a handover, and all the former members die within seconds, the loss is `unbacked`.

@@ -1,6 +1,6 @@
 # Replacing the dead and the convicted, in turn
 
-**What ships.** Cohorts that have lost a member wait in [a queue in the ledger](../internal/protocol/ledger/queue.go), which allows about one handover for each peer in a heartbeat. Cohorts that can spare nobody more have a queue of their own.
+**What ships.** Cohorts that have lost a member wait in [a queue in the ledger](../internal/protocol/steward/ledger/queue.go), which allows about one handover for each peer in a heartbeat. Cohorts that can spare nobody more have a queue of their own.
 Those that cannot write, or that seat a convict or a leaver, do not wait. Apart from that, each steward spaces out its convictions, at between one and ten a second.
 
 The figures are measured over loopback, one run each, on commits up to `753a175`, unless they are marked.

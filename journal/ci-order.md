@@ -1,7 +1,7 @@
 # The order of CI's jobs
 
 **What ships.** `.ci/run` has one list of jobs, each with a number of cores that it gets to itself. Whenever cores are free, the first jobs that fit start.
-A package that starts networks has a job of its own, and runs at most one test for each core. One that goes by the clock should get about twice the cores that it keeps busy. The five jobs that judge the pace of real packets, and one test with a tight limit, run first, with nothing beside them.
+A package that starts networks has a job of its own, and runs at most one test for each core. One that goes by the clock should get about twice the cores that it keeps busy. Ten jobs that judge a pace run last, [alone or two at a time](#a-host-that-is-busy-for-hours).
 Each job's heading says when it began, how long it took and how much processor time it used. Its last line says for how long its cores were full, and how much of their time the host kept. The gist of each failure is repeated at the end. No test is ever run again.
 
 ## The problem
@@ -53,6 +53,24 @@ The same hunt found [repair-541](bugs/repair-541.md), once in about 140 runs.
 
 `6ac3b040` then passed in 31 minutes. Of the jobs that start networks, only the storms had their cores full for over 20 s.
 On that commit, each with the cores that CI gives it and about three others beside it, the crowd passed 20 runs of 20. The tests of reads at home, repair on a household's line, `where` on slow lines, orderly restarts and dropped UDP each passed 10 of 10. On `844af5c7`, `town` and `cold` each passed 10 of 10, with as many cores as CI gives them, on a busy machine. `home` and `world` have not been repeated.
+
+## A host that is busy for hours
+
+For a whole day the host kept a quarter to a third of the processors' time, and the seven timed jobs, which then ran together and first, failed in every run: four of them in the last two. Three more tests with tight limits failed among the rest.
+
+**Our wrong guess was that this was other tenants' load, which we could only wait out.** It grows with what the machine itself asks for. Each row is one run, within ten minutes of the others.
+
+| what ran | the host kept | `TestAReadTakesAboutOneRoundTripThroughEveryInterface` |
+|---|---|---|
+| 32 loops that never sleep | 5 to 13% | |
+| the seven timed jobs, on about 14 cores | 21 to 33% | failed: at best 159 ms for 1 MiB |
+| that test alone, on 1.5 cores | 5% | passed: 87 ms |
+
+| option | verdict |
+|---|---|
+| Skip or repeat a test whose cores were taken | Not taken. It would then prove nothing on such a host. |
+| Run everything on a few cores | It would take hours. |
+| **Run the timed jobs alone or in pairs** | Chosen. It adds about a quarter of an hour. No limit, load or seed has changed. |
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Clocks that step
 
-**What ships.** The ledger's timers go by a running time that stewards count on monotonic clocks. Wall clocks enter only as each steward's signed report, and decide only when a new charter expires and whether an invitation has.
+**What ships.** The ledger's timers go by a running time that stewards count on monotonic clocks. Wall clocks enter only as each steward's signed report, and decide only when a new charter expires and whether an invitation has; for invitations they count only forward.
 An epoch's date follows them with care: never back, and over a long leap only after half a charter's life. Peers judge no proof for good by their own clocks, and transport certificates are valid at any time.
 
 Since level 5 [no date decides whether a proof is anchored](anchoring.md). The care over dates remains for older charters, for the replay of older blocks, and because an epoch that is dated years ahead would make every later route look expired.
@@ -35,6 +35,19 @@ Offline verifiers compare a charter's expiry with their own clocks, so dates can
 | the wall time | A step forward spoils the stamps that are due. A step back lets expired charters be stamped. |
 | the running time | It falls behind with every outage, and a wrong clock at the founding is never put right. |
 | **the wall time, but never back, and over a leap only after half a charter's life** | Chosen. Charters are renewed at the leap, so new proofs are anchored by either clock, and old ones get their stamps first. |
+
+## The invitations' clock
+
+Invitations went by the wall time, so [three clocks of four](bugs/stewards-483.md) that were set back revived the expired ones. Clocks that are set back and clocks that are put right give the ledger the same readings, so no rule gets both cases right.
+
+| an invitation expires by | what goes wrong |
+|---|---|
+| the wall time, as below level 7 | A step back revives it, and nobody is told. |
+| the date | It is held back after an outage, and runs at half speed after a step back, so invitations admit late. Tried, and taken out. |
+| the latest wall time ever shown | It stands still while the clocks are behind, so invitations admit late. Not built. |
+| **the running time, plus the furthest that the wall time has been ahead of it** | Chosen. After a false step ahead they expire early. The refusal says so, and names the motion that ends it. |
+
+Wall clocks that run slower than the monotonic ones add up in the same way: a drift of 100 ppm makes invitations expire 53 minutes early after a year (calculated). The same motion clears that.
 
 ## What else went by the wall clock
 
@@ -75,4 +88,4 @@ Shifting the clock inside the programs alone made nodes stop answering datagrams
 - A reader whose own clock is ahead by more than a charter has left calls unstamped proofs from level 4 unanchored, and searches for a route at every call.
 - The ledger follows a long leap only if [most peers show it too](bugs/stewards-32.md). If they do, the charters issued meanwhile expire as far ahead, and a client may go by their routes for that long. It no longer lets their members [backdate a proof](bugs/stewards-21.md).
 - After a real outage of over an eighth of a charter's life, stamps are dated early by its length, for half a charter's life.
-- If [three stewards of four](bugs/stewards-483.md) or [all](bugs/stewards-700.md) set their clocks back, an invitation that has expired with uses left works again, until the ledger has forgotten it or a later one.
+- Below level 7, one lying steward can [hand in an invitation](bugs/stewards-1200.md) that expired in an outage, before the ledger has learned the time.

@@ -86,7 +86,7 @@ So a code would gain up to 45 ms at the median, but could not meet the bound of 
 Each path used to be given up by itself: one at a time while none had answered, and after half a second each once a dial had worked. A read took 5.8 s, and was unconfirmed, since it had stopped waiting for the members by then.
 
 The fault is in the client's line, so the finding is now the client's. After 250 ms in which nothing has answered, it tries one target by stream, and further ones ever more seldom. Its datagrams go on meanwhile, so a slow network costs only a few dials.
-If a stream is answered before any datagram, every call turns to streams. Probes go on, and one answer ends that. A file beside the home's routes carries the finding to the next run. A client that has had answers waits 500 ms, and for three silent targets.
+If its handshake ends before any datagram has come, every call turns to streams. Probes go on, and one answer ends that. A file beside the home's routes carries the finding to the next run. A client that has had answers waits 500 ms, and for three silent targets.
 
 | ms, at a round trip of 50 ms; 28 peers; one run | with UDP | dropped: first call | dropped: a cohort that is new to it | dropped: the same block again |
 |---|---|---|---|---|
@@ -95,7 +95,33 @@ If a stream is answered before any datagram, every call turns to streams. Probes
 | the Go client's `Get` | 104 | 701 | 107 | 53 |
 | its `Put` | 265 | 936 | 261 to 367 | 108 |
 
-Every read was confirmed. What is left for a new process is TCP's and libp2p's handshakes. We did not build a race of both ways for every call, which would cost each reader those handshakes.
+Every read was confirmed. We then counted where a first read's time went, in round trips after the 250 ms:
+
+| | then | now |
+|---|---|---|
+| the trial: TCP, libp2p's opening, TLS, and a query | 4 | 2 |
+| the way, from that guide | 1 | 1 |
+| the members: TCP, the opening, TLS, and the read | 4 | 3 |
+
+The opening agrees on TLS, which is all that we speak, so a dial no longer waits for its answer. That saves two of the three, and one on every other dial. The third was the trial's query, which showed nothing that its handshake had not.
+A client without UDP also dialled every steward for a pass, which is given only by datagram. It no longer asks.
+
+| ms with UDP dropped, before → after; 14 peers at 50 ms and 50 Mbit/s; medians of five | 4 KB | 1 MiB |
+|---|---|---|
+| the Go client's first `Get` | 686 → 536 | 879 → 723 |
+| a home's first `get` | 738 → 595 | 969 → 780 |
+| its next, of another block | 478 → 387 | 688 → 575 |
+| and of the first again | 271 → 227 | 508 → 430 |
+| a gateway that has its connections | 59 → 59 | 194 → 214, each between 103 and 252 |
+
+In two more pairs of runs, on starved cores, the first `Get` of 4 KB went from 834 and 846 ms to 663 and 632. With UDP it took 131 and 140 before, and 151 and 139 after.
+
+What is left is the 250 ms, once for each home, two round trips for each new connection, and TCP's slow start, which is about four more for 1 MiB. These were not built, and their gains are calculated:
+
+- **A trial after 100 ms, or at once,** saves 150 or 250 ms of a first read. Every new client that is farther than that from its guides would pay for a handshake, and so would a peer, though UDP works.
+- **A sealed request in TCP's first segment,** in place of TLS, saves one round trip on each connection. It is a fourth way to call, with its own admission and replays.
+- **TCP Fast Open** saves another, but only on a second visit to a peer, and Linux has it off for servers.
+
 A peer whose own UDP is dropped still costs a new client half a second, if that client needs it.
 
 ## What was deleted

@@ -1,6 +1,6 @@
 # What the fixes cost in speed
 
-Each file in [bugs](bugs) says what its own fix cost. This page measures them together: *before* is `b1b6fac`, and *after* is `3557a57`, unless a section names another commit. What has changed since `7df0df12` is measured in [docs/performance.md](../docs/performance.md#against-the-last-release).
+Each file in [bugs](bugs) says what its own fix cost. This page measures them together: *before* is `b1b6fac`, and *after* is `3557a57`, unless a section names another commit. What has changed since `7df0df12` is measured in [docs/performance.md](../docs/performance.md).
 
 **On loopback, a large read takes about a tenth more processor time, a small write 8% more, and a small read what it did. In `town`, the median read takes as long as before, and the slowest small reads a fifth longer.
 In `home`, the median read takes a quarter longer, and up to 3.4% of the reads failed, where up to 1.8% did before.** The checker found no violation in any run, and the lab passed them all.

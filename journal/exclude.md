@@ -1,7 +1,7 @@
 # What a pattern to exclude means
 
 **What ships.** A pattern is read in every way that its writer may have meant: as git reads it, as a name with brackets in it, and as a path on the disk.
-All that any reading matches is left out, and `add` refuses unless one reading accounts for all of that. [The manual](../docs/folders.md#leaving-things-out) has the rules.
+All that any reading matches is left out, and `add` refuses unless one reading accounts for all of that, or if an `--exclude` matches nothing. [The manual](../docs/folders.md#leaving-things-out) has the rules.
 
 ## The problem
 
@@ -14,7 +14,8 @@ Nothing that is published can be taken back.
 |---|---|
 | git's rules and nothing else | The shell completes `src/private`, which then matches nothing. |
 | the same, with a warning for a pattern that matches nothing | The warning comes as the upload begins. `a/b` can also match one thing and miss another that rsync would leave out. |
-| refuse every pattern that matches nothing | A nightly `--exclude '*.tmp'` would fail whenever the tree is clean. |
+| refuse every pattern that matches nothing | A nightly `--exclude '*.tmp'` would fail whenever the tree is clean. We do it now all the same, and such a pattern takes `--ignore`. |
+| refuse only near misses, such as another case or one wrong letter | It shipped for a while, and published `private` for `--exclude secret`. |
 | leave out whatever any reading matches | It drops files from an archive without a word, as in [archive-38](bugs/archive-38.md). |
 | **all readings, and a refusal where they differ in this tree** | It needs a look at the whole tree before the upload, which `add` took already. |
 
@@ -30,4 +31,4 @@ To drop them would bring back the first problem. To want all readings to agree w
 
 ## What is left
 
-A mistyped name, such as `privte`, gets only a warning. `*.jpg` does not match `A.JPG` once it has matched anything else, as in git and rsync.
+A slip in an `--ignore` gets no warning. `*.jpg` does not match `A.JPG` once it has matched anything else, as in git and rsync.

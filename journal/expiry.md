@@ -1,9 +1,7 @@
 # When a pending proposal may expire
 
-**What ships.** Only [a model](../model/README.md). Members still keep every proposal until it is proven or pruned.
-
-**The choice, which is not built yet.** Keep one certificate. A proposal expires once a later revision is proven, and never before. A handover carries every proposal above the newest proof, and a read is fresh only if t members have what it returns.
-`inherit` can then go. The counting of witnesses cannot, and of nine open bugs this closes one and shortens one.
+**What ships.** Keep one certificate. A proposal expires once a later revision is proven, and never before. A handover carries every proposal above the newest proof. A fresh read [makes its revision last](settling.md).
+That is the variant `shipped` of [the model](../model/README.md), and "today" below means the rules before it. `inherit` has gone; it is in `77f04e4a4`. The counting of witnesses could not, and of nine open bugs this closes one and shortens one.
 
 ## The problem
 
@@ -18,7 +16,7 @@ Members A, B and C are honest, L lies, and three commit. x and y are proposals, 
 | option | variant | result |
 |---|---|---|
 | Today's rules | `today` | They hold, but for the next two rows. |
-| | `today-read-goes-back` | A and B vote for x. L shows the proof to one reader, who calls it fresh, and hides it from the next. [That is allowed today](../docs/promises.md#conditional-writes). |
+| | `today-read-goes-back` | A and B vote for x. L shows the proof to one reader, who calls it fresh, and hides it from the next. That is [reads-742](bugs/reads-742.md). |
 | | `today-revoked-stalls` | A votes for x, its writer is revoked, and L is silent. This is [writes-5](bugs/writes-5.md). |
 | Any proposal expires by the clock | `drop-the-highest` | A votes for x and drops it. A rival hears A, B and L, and writes on what is beneath. C votes, and x has a proof, which lies between a conditional write and its parent. To ask the cohort first does not help. |
 | All expire with their term | `expire-with-the-term` | The same, with the proof held back over a handover. |
@@ -27,7 +25,7 @@ Members A, B and C are honest, L lies, and three commit. x and y are proposals, 
 | | `carry-only-the-highest` | A and B vote for x, and A for y. The handover carries y alone. Then x's proof is shown, and is the block's newest, with no bytes anywhere. No read is fresh until the block is written again, however many terms pass. |
 | | `drop-without-asking` | x is saved by B, C and L. A has voted for it, sees only y's proof, and drops a copy. This is [repair-150](bugs/repair-150.md) again. |
 | | `drop-without-waiting` | x is proven, and A drops it as soon as y is. Now t members lack x, so its writer may report that it had no effect. |
-| **The same, with those four mended** | `chosen`, `chosen-waits` | Chosen. All holds but `whole`, and writes-5 remains. |
+| **The same, with those four mended** | `chosen`, `chosen-waits` | Chosen. It ships with [another form](settling.md) of the rule for reads. All holds but `whole`, and writes-5 remains. |
 | A handover does not wait for bytes | `carry-without-bytes` | L lists x, and never delivers it. An honest member now shows what nobody can finish, and hands that on to every later term. |
 | No witnesses | `no-witnesses-trust`, `no-witnesses-ignore` | A rival finishes what a revoked writer signed afterwards, or passes over what was proven in time. |
 | Two certificates in two rounds; only the second is a proof | `locks-2-rounds-strict` | The write returns, and the writer dies before its certificate leaves. Its holders have only a lock, which no reader takes. That breaks promise 3. |
@@ -72,13 +70,13 @@ The model has no clock, so in the search for `no_effect` the ten minutes of rule
 The default run also finds each of ten planted bugs: a quorum one short, for votes, acknowledgements, heads, promises, sources of a handover, members that lack a proposal, and witnesses; a promise that is not kept; and with locks, too few promises, and a handover that leaves locks behind.
 [The model's README](../model/README.md#what-is-left-out) says what it leaves out. Gaps and damaged stores are among that, so the simulator must still try those.
 
-## For the builder
+## What was built
 
 ### The rules
 
 1. **A seated member drops a pending proposal only when all three of these are true.**
    - It has the proof of a later revision of that block. A later proposal will not do, and no certificate is needed.
-   - That has been so for ten minutes, which is the store's `supersededFor`. A conditional writer goes by what members lack for five (`remembered`).
+   - That has been so for ten minutes, which is `supersededFor`. A conditional writer goes by what members lack for five (`remembered`).
    - t members of the open term have then said that they have no proof of it. If any has one, the member adopts it. `settleProposals` does this for strays already.
 2. **A proposal above the newest proof never expires,** in any term. It ends when a later revision is proven, or by a prune. A former member releases it as now.
 3. **A handover carries every proposal above the newest proof, with its bytes,** and not only the highest. A source counts only once it has delivered all that it lists. Proofs are copied as now.
@@ -87,23 +85,24 @@ The default run also finds each of ten planted bugs: a quorum one short, for vot
 5. **A read is fresh only if, beyond today's rule, t members of the open term have the proof that it returns, and more than f have its bytes.** If the heads do not show that, the reader hands the proof on and waits for t. f+1 will not do (`reads-named-by-f+1`).
 6. **Votes, promises, acknowledgements, and what a conditional write finishes do not change.** Nor does any proof. An expired proposal stays charged, as `store/forfeit.go` has it.
 
-Build 5, then 3 and 4, and only then delete `inherit` and turn on 1. Each is safe without those that follow it.
+### Rule 5 lost, and came back
+
+[Settling](settling.md) is the form in which it ships. We first built it in `45c568a05`, and took it out again. Among the simulator's faults, in the 400 seeds from 9700000, reads went from 4,393 fresh, 10,983 unconfirmed and 17,550 refused to 3,708, 9,682 and 19,580.
+In a model of the queues, with two seeds, the p99 of small reads went from 113 and 116 ms to 114 and 152 in `town`, and from 306 and 311 to 362 and 441 in `world`.
+
+Without it the model loses `read_kept`, and does not gain `steady`. All else holds. What could go was the bytes of a revision that was never saved, is superseded, and whose proof no honest member has.
+That was a loss all the same, since a reader had been told that the revision was fresh.
 
 ### What it costs
 
-- No write takes another round trip. A read does if it crosses a write, or if fewer than t of those who answer have the newest proof. It is unconfirmed if they cannot take it. We have not measured how often.
-- A held-back proof of a superseded revision may have no bytes (`chosen-held-back-proof`). It was never saved, and no fresh read has returned it, so it is `unbacked` and no loss. But a writer with a seated friend can then make the verdict `degraded`. An unconfirmed read or a log may have shown it.
+- No write takes another round trip. The simulator found no violation in the 10,000 seeds from 9800000, nor in the 1,000 contests from 9900000.
+- A held-back proof of a superseded revision may have no bytes (`chosen-held-back-proof`). It was never saved, so it is `unbacked` and no loss. But a writer with a seated friend can then make the verdict `degraded`. An unconfirmed read or a log may have shown it.
 - A handover carries more for a block with several unfinished writes. A hostile writer can already leave as much on different blocks.
 
-### The code
+### Where the code differs from the model
 
-| | |
-|---|---|
-| goes | `repair/inherit.go` (421 lines) and its job; the messages `ListProposals`, `AskProposals` and `Proposals`; the store's `ScanPending`, `Holds` and `KeepProposals`. The store's own `expire` must no longer drop anything unasked. |
-| changes | `ListPending`, `enqueue`, `overtaken` and `doubts` in `cohort` go by proposal and not by block. `settleProposals` also runs for seats. `tally.Result` and `backUp` get rule 5. |
-| stays | Package `witness`, both files `revoked.go`, `Stack`, `store/unvouched.go`, `quorum/overdraft.go`, `repair/belated.go` and `store/forfeit.go`. So do `CopyPiece`, `Predecessors` and `noteDeparted`, which other jobs use. `repair/witness.go` is about audits, and has no part in this. |
-
-The tests of [repair-20](bugs/repair-20.md) that expect a superseded proposal's bytes to be found must come to expect `unbacked`, and no loss.
+- `Expire` waits for all n members to say that they have no proof, and not for t, since one honest holder must be enough however many lie. So one silent member stops expiry in its cohort, which costs only space.
+- A handover remembers only the doubted proposals that each source has listed. So it takes nobody to "have nothing as high" if its own store has something as high. It leaves a doubted proposal whenever t sources have no such doubt.
 
 ### The nine bugs
 

@@ -1,7 +1,7 @@
 # What the ledger forgets
 
 **What ships.** The ledger remembers the last 500,000 peers that have gone. It keeps an eviction until it is pardoned, and an invitation's count until the invitation expires.
-A peer that has been forgotten still hands over its copies, but needs a new invitation to be seated. The code is [`ledger/forget.go`](../internal/protocol/ledger/forget.go).
+A peer that has been forgotten still hands over its copies, but needs a new invitation to be seated. The code is [`ledger/forget.go`](../internal/protocol/steward/ledger/forget.go).
 
 ## The problem
 
@@ -21,7 +21,7 @@ A first enrolment names a recent epoch, so it cannot be replayed once its peer i
 
 ## What it came to
 
-    go test ./internal/protocol/ledger -run '^$' -bench YearOfAdmissions -benchtime 1x -v -timeout 1h
+    go test ./internal/protocol/steward/ledger -run '^$' -bench YearOfAdmissions -benchtime 1x -v -timeout 1h
 
 | simulated: 40,000 peers, 5% replaced each hour, 1% of those evicted | day 10 | 30 | 120 | 240 | 365 |
 |---|---|---|---|---|---|

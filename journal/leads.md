@@ -12,7 +12,7 @@ Independent tests and readings of the code had left suspicions that nobody had f
 | Stewards that are restored from before a change of council might give stale reads, through peers that never learned of it. | Two earlier tries did not show it. Not tried again. Such stewards now stop when they hear of the change ([stewards-340](bugs/stewards-340.md)), but not before ([stewards-491](bugs/stewards-491.md), open). |
 | A vote that a change of council voids reads "carried". | Fixed as [stewards-341](bugs/stewards-341.md). |
 | `up` does not resume if a steward was replaced, and the other three are restored from before that. | It failed three runs of three, and two of two on `16b57e0d`, with no loss. It resumes if a grant followed the replacement, so the successor may only have been behind, and the wait right. Not traced. |
-| Of 10,000 fresh seeds of the simulator, 93003109 closes a term "before any honest peer had its stamp". | It does so from `fb212bf2` on. Four honest peers did have the stamp, until the simulator damaged that record at all four, 2.6 s before the closing. That is beyond f, and the check looks only at the moment of closing, so it seems too strict. It has not been changed, and nobody has checked this reading independently. |
+| Of 10,000 fresh seeds of the simulator, 93003109 closes a term "before any honest peer had its stamp". | It does so from `fb212bf2` on. Four honest peers did have the stamp, until the simulator damaged that record at all four, 2.6 s before the closing. That is beyond f, and the check looks only at the moment of closing, so it seems too strict. [An independent trace agreed](gone-tests.md#two-seeds-that-the-judge-rejected), and the judge is corrected. |
 | Two overlapping replacements once left a steward saying that it was not in the council. | Not repeated in ten pairs of replacements, on two networks. The second was voted in 5 to 9 s after the first, with newcomers that waited, restarted, or were off or paused, and once with a rival motion. The whole new council had caught up within 20 s each time. |
 | The lab's scripted liars never falsify `Sample`, `Acks`, `Salvaged`, `Missing` or `Status`. | Still so, and not tried on real processes. The simulator's liars do falsify `Acks`. Tests of single lies have shown [repair-474](bugs/repair-474.md) and [verdict-478](bugs/verdict-478.md). |
 | Liars that stall had no `omission` finding after 150 s, twice. | Not repeated with the local timers. In two runs of nine peers, peers logged an `omission` for both liars within 75 s. With the public timers 150 s is too soon, since silence is [excused for 20 minutes](audits.md). One run with those timers had none after 21.5 minutes, which leaves little time for the three failed audits that must follow. A longer run was not tried. |
@@ -62,7 +62,7 @@ Nine peers and four stewards had the public timers and the mixed load of `e2e/ou
 
 We read the logs of the first. The stewards issued new terms 9 s after the return, and these opened at 21 s, once the old leases had run out. In two cohorts only three of the five honest members were in that term, so writes needed the liars.
 The next term came 23 s later. That fits the ledger's rule: it counts members that stall as voters, and leaves a term that seems to work open for a `rekey`, which is 20 s, so that restarts cannot keep a cohort closed.
-No promise bounds this wait, and the checker found no violation, so we changed nothing. [The figures for a power cut](../docs/performance.md#a-power-cut-everywhere) are for a network without liars.
+No promise bounds this wait, and the checker found no violation, so we changed nothing. [The figures for a power cut](earlier-figures.md#a-power-cut-everywhere) are for a network without liars.
 
 ## Starved networks
 

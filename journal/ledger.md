@@ -200,6 +200,14 @@ steward checks each signature once, on all its cores.
 
 A steward convicts only a peer that contradicts itself. That has [an entry of its own](eviction.md).
 
+## CometBFT's private parts
+
+The steward calls two private functions of CometBFT, reaches two private fields, and acts on three texts in its log and one in an error. A change to the arguments or the texts would compile, and silently end a defence.
+A test pins the version, and looks for each of these in CometBFT's source. A fork of our own would make them public, but we would have to carry it. Version 1.0.1 lacks 10 of the packages that we import, and changes two of the texts.
+
+CometBFT writes the record of a steward's last vote synchronously, and renames it without syncing the folder. In copies of a running disk it was stale or garbage on ext4 without a journal, and right on ordinary ext4 and btrfs.
+The steward now syncs the folder before it hands a signature back. That is one more sync for each vote, whose cost was not measured.
+
 ## Known weaknesses
 
 - A lying proposer can leave transactions out, and a lying steward can have empty blocks made without pause, or send

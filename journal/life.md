@@ -81,6 +81,12 @@ The run also failed, because its leaver had not finished in the lab's three minu
 **The reads that stay unconfirmed are those of cohorts that lost three members for good.** A storm of a tenth does that to about one cohort in forty. A block there has [a gap](gaps.md) until it is written again, which for an archive is never.
 So the share depends on how much of the run comes after the storm, and each further storm would add to it.
 
+**No rule can save those conditional writes and stay right.** A saved write may be with just five members. If three of them are gone and the other two lie, the four who are left say exactly what they would if there had been no such write.
+So a rule that lets the writer go on in the one case overwrites a saved revision in the other. Only the return of a member, or a vote of people who accept that risk, can end the wait.
+What would help is to change what "saved" means: six holders, or else five and a note with the stewards that the block was written. Three lost and two liars would then always leave a witness, and a tenth as many cohorts would refuse (calculated).
+Every write would wait for one more member, and those of a cohort with two sleepers or withholders for the ledger. We have not built it.
+With seats by capacity, one day of 100 peers saved 99.69% of 2,880 writes, and 0.71% of reads were unconfirmed (seed 5). All nine that missed were conditional.
+
 Without a storm, it happened once in four days at 5% an hour: one member had been silent for two minutes when two more went within eight seconds.
 A lone silent member keeps its seat for ten minutes, which made sense when replacing it meant copying the seat. With stand-ins that wait could be much shorter. We have not tried it.
 

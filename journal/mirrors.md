@@ -1,4 +1,4 @@
-# Mirrors: WebDAV listings that are whole, or refused
+# Copies by other programs: WebDAV listings that are whole, or refused
 
 **What ships.** `/files` answers `PROPFIND`. A listing comes from one manifest that its cohort has just confirmed, or from a confirmed list of folders, or else it gets 503. `rclone` is refused HTML listings, and is told the WebDAV command.
 The code is [`webdav.go`](../internal/app/gateway/webdav.go).
@@ -52,9 +52,25 @@ Most later bugs had one cause: a request follows on from an earlier reply, and d
 
 A second address for a stored `index.html` [did more harm than good](bugs/archive-425.md). We also tried a `;parameter` for that. `wget` knows those only for FTP, and put it in the name.
 
+## `wget` is sent to one file
+
+The cookies did not end it. Seven bugs of `wget -r` stayed open, and most are its own: it renames files, takes a listing for a page, and follows the links of stored pages. No server can make it exact.
+
+So `wget` now gets 403 for listings and for links that it follows, and a revision comes as one tar or zip file with its receipt. The search of a file's history and the check of names are deleted.
+For a single file the redirect is back. Its cost is as in [archive-435](bugs/archive-435.md), but for one name. We deleted the cookie too, which was wrong: a new run of `wget -c` is redirected to the new revision, a cache takes its range out, and only a saved cookie shows what it had.
+So the redirect sets one. To answer 206 from the first byte would stop `wget -c` without any cookie, but HTTP forbids it, and it would end resuming within a run as well.
+A bare range at an address that changes always gets 412, so `rclone` needs its documented flags for large files.
+
+| choice | why |
+|---|---|
+| A tar file has its length | Behind a proxy that speaks HTTP/1.0, one that is cut between two entries passes for whole. It costs a walk of the index. |
+| No ranges | The receipt comes first, and grows when its proof is stamped. |
+| No compression | Any stranger could take the gateway's processors. |
+| Zip files share 128 MiB | Their lists of entries stay in memory until the end. |
+
 ## What is left
 
 `rclone` 1.60 writes a changed file over the mirror's old copy, and removes the file if that download breaks. It then exits with an error, and the next run fetches the file.
 A gateway reads a file of up to 1 MiB whole before it answers. For a larger one, or a gateway that dies in the middle, no server can prevent this. We had overlooked that until the test cut a download short. So the command that we give has `--backup-dir`, which moves the old copy aside first.
 
-A change that keeps the size and the second [is missed](bugs/archive-427.md). Behind a cache, `wget` is not safe with [`-c`](bugs/archive-600.md) or [`--reject`](bugs/archive-601.md). [archive-420](bugs/archive-420.md) to [archive-426](bugs/archive-426.md) tell what else `rclone` and `wget` need of a gateway.
+`rclone` [cannot be made exact](bugs/archive-427.md), so it is no longer called a mirror. Behind a cache, `wget` is not safe with [`-c`](bugs/archive-600.md). [archive-420](bugs/archive-420.md) to [archive-426](bugs/archive-426.md) tell what else `rclone` and `wget` need of a gateway.

@@ -20,7 +20,7 @@ None but the last was built, and nothing here was timed.
 | One steward proposes, and the others vote on its number | A step more, and a vote on "number 7" does not say what it is for. |
 | **A vote names the whole motion, and equal motions add up** | Every operator runs the same command, in any order. It is how nominations already worked. |
 
-A new motion needs an action in [`record`](../internal/wire/record/motion.go), a case in [`enact`](../internal/protocol/ledger/motions.go), and a command.
+A new motion needs an action in [`record`](../internal/wire/record/motion.go), a case in [`enact`](../internal/protocol/steward/ledger/motions.go), and a command.
 
 ## No vote counts twice, or late
 

@@ -77,6 +77,36 @@ We tried it only inside network namespaces, against miniupnpd 2.3.1 and nftables
 In the network of the second table, four clients, two of them behind NAT, wrote and read back blocks of up to 512 KB for 100 s, each call in a new process. Meanwhile a relay was killed, and a hidden peer's router changed its address.
 The first two runs found a panic and stale addresses, both described below. In the two runs after those were mended, all 1,089 writes and as many reads succeeded, with the right bytes. The slowest took a second, on busy cores.
 
+## A first read
+
+With half of 14 peers behind NAT, at 50 ms and 50 Mbit/s, we timed 20 new clients with no route, each reading twice. One run each, measured.
+
+| | median first read of 4 KB; of 1 MiB, in ms | unconfirmed, of 40 |
+|---|---|---|
+| no peer behind NAT | 110; 154 | 0 |
+| half, through circuits alone | 470; 470 | 18 |
+| **half, with sealed questions through the relays** | 162; 222 | 0 |
+| none, but the client's UDP is dropped, and it has not found that out before | 699; 893, and [now less](cold-reads.md#where-udp-is-dropped) | 0 |
+
+A circuit needs two handshakes, one inside the other. Readers gave up on those members, and so lacked five heads. A question for a head now races the circuit, and the first flight asks hidden members for no bytes.
+We did not relay whole datagrams, since a relay could then claim any address for a caller, and would carry all the bytes. A cohort whose members are all hidden still waits for circuits to send its bytes.
+
+### What a relay, or its callers, can do
+
+The sealing held under review. An old reply, the letter itself, an empty or unsealed reply and a refusal are each ignored, and the call waits for the other relay. Letters and packets draw their nonces from one counter,
+and their associated data begin with different bytes. A relay passes nothing on for an address that has shown neither a cookie nor a pass. The faults were all ways to deny service, and each has a test in `forward_test.go`:
+
+| fault | now |
+|---|---|
+| No letters were sent once a circuit was open, so its relay could stall or cut every call. | They follow when the circuit fails, or is 40 ms later than its least round trip. |
+| One caller could take all the letters that a hidden peer accepts from a relay. | The relay shares them out by account. |
+| A mute hidden node, which anybody can be, held the room for the letters to all the others. | Each has its own. |
+| Fifty letters of junk from a stranger took all the relay's credit at the hidden peer. | They cost only the stranger's. |
+| A relay that filled its own queue had a warning of overload sealed into an honest member's head. | A letter's reply has no warning from the queue. |
+| Whoever had a place on a relay could act as that relay's relay, and so have it derive keys beyond a stranger's ration. | A node takes letters only from relays that it has chosen. |
+
+A relay can still stall the bytes on a circuit, and the read then takes them from another member.
+
 ## What failed, and our wrong guesses
 
 - **We first turned DCUtR down**, believing that every client would have to run identify and know its public address from the start. Its address filter lets us find the address only when a hole is wanted.

@@ -332,7 +332,7 @@ The rules above judged 36,401 calls. The load of `e2e` checked 7,655 saved write
 | P86 | Held: 184,017 random messages of all 109 kinds, filled with the network's own values, came from an owner, a member and a steward. Nothing crashed, no node passed 99 MiB, and the load broke no rule. |
 | P87 | Held, by a caller written from the specification. None of 17,985 unverified asks brought over three times its size, nor did eight kinds of bad pass, or a cookie that was old or another port's. Thirteen ids with good passes brought one address 511 fragments. Of 127,788 replayed answers none passed for new, across the reader's restarts. |
 
-In one run the three evicted members were stopped at once, and two late members could then not take over for the two minutes that we waited. That is [as designed](../docs/design.md#rotation), and leaves the cohort with no voter to spare until its next term.
+In one run the three evicted members were stopped at once, and two late members could then not take over for the two minutes that we waited. That is [as designed](../docs/design.md#handovers), and leaves the cohort with no voter to spare until its next term.
 Nine runs failed through mistakes in the new tests, such as a stale genesis file, or a namespace that forwarded no packets. All were run again, but for a last step that asked a peer limited to 200 kB a second for 1 MiB in 3 s.
 
 **Still unchecked:** P7 at its heaviest on a quiet machine; real routers, NAT-PMP and IPv6; the 257th change of council; the vectors of single signatures, which no command takes; forks made by rolled-back stores; and the reading room with files that are not text.
@@ -571,7 +571,7 @@ Ten storms, three of them with the public timers, had 98,628 calls and 589 fault
 | P10, P37, P59, P69 | **Broken**, by the open bugs [archive-200](bugs/archive-200.md), [archive-179](bugs/archive-179.md), [store-3](bugs/store-3.md) and [stewards-23](bugs/stewards-23.md). |
 | P7, P8 | **Broken**, by the open bugs [outside-120](bugs/outside-120.md) and [faults-3](bugs/faults-3.md). The machine was very busy. Floods from 1,024 addresses failed 42 to 61% of the writes, and once 22% of the reads. |
 
-Other testers of the same commit broke further promises, each in a case that this check did not have. Their bugs are in the [index](README.md), and each says who found it.
+Other trials of the same commit broke further promises, each in a case that this check did not have. Their bugs are in the [index](README.md), and each says who found it.
 
 **Not checked:** NAT, lines with delay, lying stewards and caches, and whatever takes a changed client.
 
@@ -590,13 +590,13 @@ These runs had four or eight cores of a busy machine, so they show safety and no
 | 71a67e56, from a fresh clone and an empty home | 380104 | all five | 26,025 | 6,750 | 528 | 191 | 5,951 | no rule broke, but **one wait ran out** |
 | 71a67e56 | 380105 | `up` | 4,008 | 839 | 42 | 14 | 5,749 | no rule broke |
 | 71a67e56 | 380102 | `disks`, twice | 2,281 | 600 | 33 | 27 | 0 | no rule broke |
-| abe78c42, on eight cores, by a tester who wrote neither it nor the check | 380104 | all five | 33,886 | 8,124 | 519 | 191 | 14,721 | **54 rows held, none broke, and 41 were not checked** |
+| abe78c42, on eight cores, independently of the work on it and on the check | 380104 | all five | 33,886 | 8,124 | 519 | 191 | 14,721 | **54 rows held, none broke, and 41 were not checked** |
 | 7d4030e2, likewise, since the read path had changed | 380104 | all five | 36,056 | 8,544 | 499 | 202 | 15,373 | **the same** |
 
 Only the last three runs had all of the changes that the second planted bug led to, and only the last two had those that are described below. The faults do not count changes of lie, votes, or restarts by the operator. The check has evidence for 54 rows of 95, and for many of those it covers only a part of the row.
 
 **The wait that ran out** made the table call P58 broken. Three of seven `leave` commands had not returned after three minutes. Their peers ended by themselves within 25 s more, and everything was read back.
-We first blamed the wait for two liars. That was wrong: both had been evicted before the leaves began. A tester who wrote neither the product nor the check then logged each round of the release, in this release and in 7df0df12, and found three stretches.
+We first blamed the wait for two liars. That was wrong: both had been evicted before the leaves began. An independent trial then logged each round of the release, in this release and in 7df0df12, and found three stretches.
 
 | stretch | what takes the time | in the run that failed | this release | 7df0df12 |
 |---|---|---|---|---|
@@ -628,6 +628,129 @@ The first showed a message with a false cause: an `add` whose base is lost and w
 
 **Not checked:** P7 to P9, P21, P25, P33 to P36, P39, P40, P43 to P45, P47 to P49, P55 to P57, P59, P60, P63 to P65, P68, P69, P72 to P74, P81, P82, P84 to P88, P90 and P92 to P94.
 Nor are the parts of other rows that take a changed writer or steward: backdated proofs, proofs that are held back, and stewards that lie. Rival `add`s are judged only for real conflicts with no effect, since no command shows which revision an `add` began from.
+
+## The check with gc, listings and exports
+
+Two more owners now add, check, list, delete and prune a folder beside `gc`. That brings in P73, P94, P95 and P97 to P99.
+With a planted bug, in which `gc` marks nothing as needed, P37, P95 and P98 came out broken. Each run below had 100 s of faults and ten cores, on a machine whose other cores were overloaded.
+
+| commit | seed | calls | networks that passed | what failed |
+|---|---|---|---|---|
+| `3c54c881` | 30753 | 33,118 | 1 of 5 | On `up` and `turnover`, an erased revision was reported as unanchored, for good. The other two failed by faults of the check. |
+| `169f144d`, with `ff9abca8` merged | 19260 | 35,414 | 4 of 5 | On `upgrade`, one such report was made, and resolved. |
+| `827dc666` | 27565 | 22,698 | 5 of 5 | Nothing. Of the 104 rows, 60 held and 44 were not checked. |
+
+No call got a wrong answer in any of them.
+
+**The bug.** A member is away with an unstamped revision, while the others erase it and close its term. It returns, finds that nobody has a stamp, and reports that.
+The report is now resolved when the order arrives, and after the second run the member also asks for orders before it reports.
+A newcomer can still be handed such a revision before the order, and must then report it. So after the first run the check was changed to accept that finding, only if it is resolved, and only for the owner who has no retention.
+
+**Faults of the check.**
+- The tenant asked for a retention, which cannot be chosen at level 4. There it now has the default, and runs `gc`.
+- With the public timers we expected an export to be anchored within three minutes. Stamps take ten, so there it must only be fresh.
+- With those timers we also expected erased bytes to leave every disk in three minutes. Two former stand-ins kept them, and would have for their day of grace. They now ask for orders in each sweep, which is still too rare for the check, so only the quick timers have that step.
+
+**Found by hand, and mended.** `move` and `export` left out hidden chunks that kept revisions needed. A void order came to life when its writer had a grant again.
+A recovery key acted on its own collection from another's home. `add` took a writer's junk under a chunk's second name for the chunk. `export` did not name the proofs that it could not read.
+
+## With S3, the recovery key and rot
+
+The check now also has S3 clients, a writer who tries to leave its prefix, a theft, a file that rots on every disk, and a read while the ledger is down. That brings in P39, P65, P96 and P100 to P103.
+These runs had one network at a time, on four cores.
+
+| seed | networks | faults for | result |
+|---|---|---|---|
+| 41001 | `up`, beside four to six other networks | 80 s | P99 broken: a deleted file was on eight disks after `gc`. P103 broken, by a fault of the check. |
+| 41002 | `up` | 40 s | P103 broken, by the same fault. |
+| 41003 | all five | 80 s | All passed, with the mended `gc`. |
+| 41004 | `up` | 100 s | It passed. |
+
+**The bug.** Seven members kept an unfinished write of a chunk, whose order `gc` had cancelled. [That is mended](freeing-space.md#our-wrong-guesses). The eighth peer had a copy in a log file too small to be compacted, and by the code it had released that before the erasure. [That is not mended](freeing-space.md#what-is-left), and the manual now says so. The step still wants every disk clean, so it can fail that way.
+
+**The fault of the check.** The S3 library remembers the first secret that a client has signed with, so the uploads with a wrong one were signed rightly.
+
+**A stricter rule.** A resolved `unanchored` finding was excused by its name. Now the cohort must also confirm that its revision is gone.
+
+**Two tests that failed only on starved cores** were both at fault themselves.
+- The test of clashes failed in 4 of 5 runs. It took its backup before the last writes had stamps, and their term closed before the disk returned. They were rightly served as unanchored, and reported. It now allows just that, for the revisions that have no stamp in the backup.
+- The test of adjacent releases failed in 2 of 2. Three votes outlasted the twelve epochs that it allowed, and the level rose before a steward could be turned back. It now measures a vote first. Two of its 9,600 calls also ran out of their 3 s in a handover, with about a third of a core for each network. That limit stands, so the test needs cores of its own.
+
+**After the last fixes,** at `e51c435fd`, the whole check ran once, with seed 8760, and passed. [The manual](../docs/promises.md#the-latest-result) has its counts. The simulator found no violation in the 10,000 seeds from 42000000, which took an hour of processor time.
+
+## Races with gc, S3, imports and an upgrade
+
+A separate harness, which is not in the tree, drove the built programs with every node as a process and the local timers. Its rules came from the manual.
+
+| network | load |
+|---|---|
+| 9 peers | Blocks, with many writes cut short. `add`, `delete`, `prune`, `cancel` and `gc` race with retentions of 0, 3 s and a day, often just as an order falls due. Two S3 gateways serve versions, multipart uploads and conditions beside `gc`. Exports run beside it all, and a thief is replaced. |
+| 9 peers, filled by `7748687b` | Blocks, folders, prunes, grants and receipts. It restarts under load with three peers late, rises to level 7, and takes the first network's exports while `gc` runs and `import` is killed. |
+| 7 peers | Writes are cut short, and readers who each reach different members then read them in turn. |
+
+Two peers lie, or return with old or empty disks. Other peers, stewards, gateways and commands are killed, paused or cut off, and sometimes all nodes are killed at once.
+
+| seed | commit | calls | result |
+|---|---|---|---|
+| 1 | `96ef560e` | 9,960 | It had only the first two networks. The harness took "no answer" for success; judged again, the record held. |
+| 3 | `96ef560e` | 15,927 | A resumed `import` exited with 4, because `gc` had carried out the orders that it had brought. The manual says so, and later runs go on with `--restore-erased`. |
+| 5 | `994b3138` | 11,178 | **Wrong answers after `--restore-erased`.** |
+| 6 | `6aa6b8db` | 10,214 | One rule failed by a fault of its own: a put of unknown outcome took effect after the export. Judged again, the record held. |
+| 7 | `6aa6b8db`, with the mend of `c4f2d3ce` | 23,101 | All held. |
+
+Seed 7 had 16 changes of lies, 6 old or empty disks, 26 other faults of nodes, 124 of gateways and 147 of commands. Of its 10,459 fresh reads, 4,232 returned a write that had not been acknowledged. In each run with all three networks, six wrong answers were planted in the record, and all were caught.
+
+**The bug.** `--restore-erased` writes old revisions above newer ones, and S3 took them for new. An old tombstone then made every version but the current one answer 404, an old null version took the current one's id, and a deleted version came back. Now a revision between two copies of the same one counts as late, and deletes nothing that is newer. `TestRestoringWhatWasErasedLeavesTheVersionsAsTheyWere` covers it. A live version that is written late is still listed just below the current one, and not in its old place.
+
+**Rules that were replaced.** An object that `import` names as held back need not be there until the flag is given. A key with a write of unknown outcome need not equal its source. In its place, every version that was saved before the export must be imported, which is the rule that showed the worst case of the bug.
+
+**Held,** as far as the rules reach: P2 to P4, P10, P12, P14 to P18, P23, P24, P26, P28 to P31, P37, P41, P42, P61, P73, P89, P91, P94, P95, P97, P98, P100 to P102 and P107.
+**Not checked:** the other rows, the public timers, power cuts, more than f bad members, quotas, `export --from-peers`, and whether erased bytes leave the disks. The third network also passed on `e7d87ff6`, so it does not reach the rarer ways in which a fresh read went back.
+
+Beside a `gc` with a retention of seconds, or in an outage, an export can exit with 4 or 9, and a `cancel` that races with `gc` or another cancel often exits with 4.
+
+## Upgrades, spare copies, races, moves and erasure
+
+A separate harness, which is not in the tree, drove the programs of `8a94a136`, with every node as a process. Its rules came from the manual, and each was written before the first run of its scene.
+The README's `up` and its commands for folders were run first, from a fresh clone. The other networks were founded as the steward's guide says, with the local timers unless the table says otherwise.
+
+**No saved revision was lost, and no answer was wrong.** The last run of each of the 15 scenes makes 15,501 calls, amid 37,564 falsified replies, and 4,292 revisions were read back at the ends. All 71 false entries that were planted in copies of those records were caught.
+The machine was overloaded, so no time was judged.
+
+| scene | what happens | calls |
+|---|---|---|
+| upgrade from `7748687b`, once with each timing | Blocks, folders, grants, a revocation, receipts and prunes. All restart under load with two peers late, and the level rises. Then two power cuts, four changes of council while peers sleep, a power cut, every steward restored from its key while all peers are off, and another power cut. | 748 |
+| upgrade from `df229703`, and from `7df0df12` | The same, up to the rise of the level. | 586 |
+| late volunteers, from `7748687b` and from `7df0df12`, with the public timers | The upgrade follows a power cut. Four peers of 11 stay off until every steward has been replaced and the power has failed again. | 248 |
+| lost marks | Every steward's marks are deleted in a power cut. | 73 |
+| spare copies, with all four stewards down, and with two | Ten peers of 20 die in seven steps, four or more of them from one cohort, and two lie. A holder has slept through erasures. In the second, a host sleeps through further erasures after the stewards' return. | 1,432 |
+| races | 596 `add`s race plain and conditional puts for their names. Two commands and two gateways fight over two blocks. | 5,957 |
+| `move`, in two scenes | Nine moves beside writers, while stewards stop and return, peers restart, or two members miss the freeze and then sit beside liars that sign everything. Then `freeze` and `--undo` amid outages. | 2,280 |
+| erasure, in two scenes | `delete`, `prune`, `cancel` and `gc` with a retention of 12 s, two S3 gateways with versions, exports, an import that is killed twice, and 11 revocations with writes under way. | 3,857 |
+| sweep | Two `gc`s run while folders need their chunks again, and copies of manifests outlive their originals. | 320 |
+
+In the last four rows two peers lie, and commands, peers and stewards are killed. A power cut shuts down the nodes' ext4 image without flushing it.
+
+**No upgrade, change of council or power cut gave a store a new id,** or left a gap. With two peers late, no answer had a gap even for a moment. With the marks deleted, all ten stores took new ids and the verdict was `damaged`, as the manual says, and every revision was still read back.
+
+**Spare copies** brought every block home, and nothing erased came back. Seven and eight cohorts were then written off, so their blocks read with a gap though nothing was lost. While the stewards were down, every read of a newest revision was unconfirmed or refused. Some reads by number exited with 0, which the design allows if t members have the revision. None did in the cohort that was watched, once three of its members were dead.
+
+**Rules that were replaced after they had failed.** In each case the programs were right.
+
+| first form | why it failed | present form |
+|---|---|---|
+| Every proof verifies against the client's genesis file. | The stewards had changed since that file was written. | If `verify` exits with 4 and says `unchecked`, `verify --refresh` must pass. |
+| No read with a caveat exits with 0. | Two reads by `7df0df12` itself, which has no code 9. | The same, for every other program. That release's warning counts as a 9. |
+| `ls` lists no folder but those that `restore` gives with 0. | One restore was unconfirmed. | With 0 or 9. |
+| A conflict on a revision needs a newer one in the log. | The condition named a made-up revision of a block that was never written. | Or the log is empty. This record was judged again, and not made again. |
+
+Two more failures came from the harness. It recorded a revocation under the wrong key, and it imported into a collection that already had a block of one name. That import also left out two more blocks while the ledger was stuck, for a reason that was not recorded. The two later imports were whole.
+One planted entry was missed at first, because any order excused an export, even a later one. Now only an order that could have been carried out by then does. One upgrade was stopped while the old release was filling it on a starved disk, and the nodes' folders were then moved into memory.
+
+**Held,** as far as the rules reach: P1 to P4, P12, P14 to P18, P23, P24, P26, P28 to P30, P41, P43, P51, P54, P61, P65, P70, P73, P75 to P77, P80, P89, P91, P94, P95, P97, P98, P101, P102 and N70.
+
+**Not checked:** the other rows; partitions and lossy lines; lying stewards; liars during an upgrade; wiped or rolled-back peers; quotas and full disks, and so the room for spare copies; spare copies with the public timers or of real size; multipart uploads and real S3 tools; the recovery key; `export --from-peers`; and whether erased bytes leave the disks.
+Each scene had one or two seeds. Beside busy writers most runs of `gc` exit with 4 for a conflict, and they freed only 12 MB in all, so its races were met lightly.
 
 ## Our wrong guesses
 

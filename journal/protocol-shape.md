@@ -100,6 +100,14 @@ The bugs are planted in the real source by a compiler overlay, so the product ha
 **That signatures were most of a seed's cost.** They were about 22%, and the rest is spread over the code under test. Remembering pure functions across seeds, and a leaner queue of events, took a seed from 68 to 46 CPU-ms.
 Faking signatures would have gained a quarter more, but the run would no longer be of the shipped code. Shorter runs and fewer peers are only weaker seeds.
 
+## A folder for each side
+
+`internal/protocol` had 22 packages in one list, and `repair` had 47 files that were all methods of one type. The packages now lie under `client`, `peer`, `steward` and `common`, and `repair` has a package for each job around a small `core`.
+The step changed no behaviour: four seeds of the simulator gave the same traces before and after the split.
+
+We weighed three folders without `common`, but nine packages belong to no one side. And we weighed new names alone for `repair`'s files, which would have left every job free to reach into every other.
+A peer also reads and surveys, so `peer` imports `client`, and the test of the layout forbids the reverse. The cost is that `core` exports what was private.
+
 ## What it does not cover
 
 Handlers run atomically, so races inside one peer are left to the race detector and the lab. The stewards' consensus is one shared log, and their audits and changes of council are not simulated.

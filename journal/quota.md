@@ -31,7 +31,7 @@ It also refuses when what it holds itself would pass the quota, which is never w
 A cohort counts for what t members say. The usual f+1 would be wrong here: with 10% liars, 2.6% of cohorts have three, and each could claim any amount. Even with t, a dozen of 68,000 are captured, so the
 √cohorts/8 heaviest count only as much as the next.
 
-What the census makes of a collection of 1 MiB blocks, as a share of the truth (simulated, `go test -v ./internal/protocol/quota`, one seed):
+What the census makes of a collection of 1 MiB blocks, as a share of the truth (simulated, `go test -v ./internal/protocol/peer/quota`, one seed):
 
 | cohorts | blocks | nobody lies | 10% claim the most they can | 10% claim nothing |
 |---|---|---|---|---|
@@ -73,7 +73,7 @@ has grown, anywhere in its store, by enough to have crossed the limit. An honest
 
 ## Checking before an add
 
-One `add` over the quota left nothing to restore, and a collection that took no more writes, since nothing frees chunks. So `add` asks the stewards for their last count, and takes the middle one of a quorum's answers.
+One `add` over the quota left nothing to restore, and a collection that took no more writes, since nothing freed chunks then. So `add` asks the stewards for their last count, and takes the middle one of a quorum's answers.
 
 The tree's plain size would refuse every second `add` of a folder that fills half the quota. To weigh every tree exactly would read and compress it once more. So only a tree whose plain size does not fit is weighed.
 The count lacks up to two heartbeats of writes, which is all of the last `add` in a script. So each answer has its age, and `add` waits for a newer one if that much time at 1 Gbit/s could change the outcome.
@@ -87,4 +87,3 @@ Members could give a fresher count, but the client would have to ask every cohor
 - A writer who aims at the cohorts that the census trims can hide their limits from it: 32 of them at 40,000 peers, which is about 2 GB and a thousandth of its quota (calculated).
 - A proposal that is sent to fewer than t members escapes the census, until a handover spreads it. Each of them still stops at one quota.
 - A half-voted write at the edge can hold up a prune of that block, since a conditional write must finish it first. That takes [a silent or lying member](bugs/writes-12.md).
-- Folders count, but [nothing frees their chunks](archive.md#freeing-space).

@@ -1,7 +1,7 @@
 # Writers who race for one block
 
 **What ships.** A member votes only above its earlier votes, except that votes which have not yet left it may be in any order. On a block whose proposals keep arriving out of turn, it holds its votes back for up to 200 ms, so that more of them can.
-The rule is [`cohort/unsent.go`](../internal/protocol/cohort/unsent.go), and the length of the hold is [`flow/contention.go`](../internal/flow/contention.go).
+The rule is [`cohort/unsent.go`](../internal/protocol/peer/cohort/unsent.go), and the length of the hold is [`flow/contention.go`](../internal/flow/contention.go).
 
 The figures are measured, on commits before `753a175`, in one run each unless more are listed.
 

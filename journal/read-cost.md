@@ -4,7 +4,7 @@
 Queries for heads that follow closely on an unanswered one share a packet. A busy daemon lets some garbage gather before it collects.
 A read wakes for every answer. It once *dozed* through the first few, and we deleted that; its last commit is `3d72761`.
 
-Large reads stay above [their guard](../docs/performance.md#the-guards-on-cost). Small reads and first reads miss theirs, and [the result](#the-result) says why.
+Large reads stay above [their guard](earlier-figures.md#the-guards-at-d167b8e). Small reads and first reads miss theirs, and [the result](#the-result) says why.
 The figures are measured over loopback, on commits up to `753a175` unless others are named. Identical runs on our shared machine differed by 15% or more.
 
 ## The problem
@@ -79,6 +79,22 @@ We left the benchmark as it is, since etcd's client has the default too, and the
 
 A mixed load costs more than these figures suggest. The 12% of calls that are writes take about half of the time, and a call cost 1.99 CPU-ms among 40 peers against 0.97 among 21.
 No one part of the profile grew. We think that each message wakes a process whose code and data have left the processor's caches, but had no counters to confirm it.
+
+### Could it be halved?
+
+We profiled all eight processes, with the kernel, at `7b59cc6` and a little after, on four busy cores.
+
+| share, % | 4 KB | 512 KB |
+|---|---|---|
+| system calls, with the waking of receivers | 30 | 29 |
+| sealing and opening packets | 2 | 14 |
+| hashing the content | under 1 | 7 |
+| reading it from the store | under 5 | 7 |
+| allocating | 10 | 7 |
+| Go's scheduler, part of which is in the first row | 10 | 7 |
+
+No function outside the kernel's switch of tasks has over 6%. For a large read to cost a third, it would have to cost less than its system calls and its cipher do now, and both go by the number of packets.
+Longer packets would do that on loopback, and nowhere that a volunteer lives, so we did not build them.
 
 ## Reads in a storm
 

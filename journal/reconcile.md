@@ -26,7 +26,7 @@ still spreads over it.
 
 ## What it costs
 
-The benchmark `go test ./internal/protocol/repair -run - -bench 'Million|CatchUp' -benchtime 3x` uses real
+The benchmark `go test ./internal/protocol/peer/repair -run - -bench 'Million|CatchUp' -benchtime 3x` uses real
 stores in memory, real proofs and encodings, and a simulated network. The bytes are
 of both directions, without the transport's framing. Each figure is the mean of three.
 

@@ -2,7 +2,7 @@
 
 **What ships.** With the public timings a heartbeat is 5 s and a lease 20 s, so a cohort that loses three members writes again after about 25 s. The price is four times the heartbeats, and that writes outlast an outage of the stewards by only 20 s.
 A peer that is told to stop first tells the ledger, and stays until its cohorts can do without it. A damaged record costs that record, and a full disk holds up no handover.
-A network that has lost its stewards for good is left by `lanternpost move`. [The design](../docs/design.md#rotation) has the rules, and [gaps](gaps.md) has when to stop looking for lost members.
+A network that has lost its stewards for good is left by `lanternpost move`. [The design](../docs/design.md#handovers) has the rules, and [gaps](gaps.md) has when to stop looking for lost members.
 
 Unless they say otherwise, the figures are measured by [`e2e/recovery_test.go`](../e2e/recovery_test.go): 12 peers and 4 stewards on loopback, with the public timings and 24 writers, on three cores of a busy machine.
 

@@ -1,6 +1,6 @@
 # What a write may replace
 
-**What ships.** `add` commits on the revision that it read at its start. A write that would hide a folder or a block is refused without `--replace`. [The manual](../docs/folders.md#what-a-write-replaces) lists the cases.
+**What ships.** `add` commits on the revision that it read at its start. A write that would hide a folder or a block is refused without `--replace`. Members [see to that](#the-race) for a `put`. [The manual](../docs/folders.md#what-a-write-replaces) lists the cases.
 
 ## The problem
 
@@ -15,11 +15,11 @@ The last gave a warning, afterwards. The older revision was still there, but rea
 | the same, and write the folder back | 0 | Readers see the block meanwhile, and a crash leaves it. |
 | members refuse a block over a folder | 0 | They would have to know the archive's format. |
 | read, then write on a condition | 2 or 3 | Racing `put`s would fail, and so would all during a gap. |
-| **read, then write** | 1 | A folder that is added between the two is replaced. |
+| read, then write | 1 | It shipped at first. The write has a round trip of its own in which it signs nothing. |
+| read beside the permit or the upload, and propose afterwards | 0, or 1 if the write needs no permit | It came next. A folder that is added between the read and the proposal is replaced. |
 
-The command and the gateway pay that. `Client.Put` knows nothing of folders, and is as it was.
-At first a small block took a second read, for its bytes. Now the read asks for them with the proof if the block could be a manifest, and the gateway makes it while a large body arrives.
 A read gives up on a short cohort sooner than a write, so this one is repeated for as long as a write would wait. It goes without floors. After a gap or lost bytes it reads the list of folders too.
+When every `put` made that read first, it cost this:
 
 | | `7df0df12` | with the checks |
 |---|---|---|
@@ -30,7 +30,31 @@ A read gives up on a short cohort sooner than a write, so this one is repeated f
 | `add` of 20,000 files of 1 KB | 1.6 s (1.4 to 2.3) | 2.0 s (1.8 to 2.4) |
 
 Each is the median and range of four runs, taken alternately, with seven peers on loopback and everything on four cores of a very busy machine. The second column has the other changes since that commit too, among them the lease on each file.
-So they show only that the cost is about a sixth under load. On a distant network it is one round trip. `?replace` avoids it.
+So they show only that the cost is about a sixth under load. `?replace` avoids it.
+
+## The race
+
+No read closes the time between itself and the proposal, and [a condition in its place](bugs/archive-310.md) made racing `put`s fail. Only the last of these was built.
+
+| option | why, or why not |
+|---|---|
+| Keep manifests under a reserved name | It alone would also hold across gaps. But every command, address, receipt and verifier knows a folder by its block, stored folders would need converting, and `put` would still have to look, since it must refuse. |
+| Members refuse the vote on a block over a folder | It is too late by then. A member that has missed the folder votes, or a liar keeps the proposal, and the next conditional write finishes it above the folder. To pass over it, that write would have to know which of two pending proposals was proven. |
+| Folders leap far ahead in seq | It costs a `put` nothing, but rests on clocks, and fails for a folder that is published across a handover. |
+| Reserve as a conditional write does, and then supersede what is pending | It needs no new message. But racing `put`s would void each other's promises, and fetch each other's pending bytes. |
+| **A promise against folders alone, for a range of revisions** | It takes the place of both the permit and the read. Puts do not hold each other up, and one that loses a race bids again at once. Members must know a manifest's first four bytes. |
+
+A member's answer needs no proof: t grants include one from an honest voter of any folder. Only if too few grant it does the writer read the block, and it then tells them up to which revision it has looked.
+A clearance is signed as a reservation with a nonce of its own. Without that mark a liar could pass it on as a real one, which would shut the write out for ever.
+
+At first a clearance went by datagram like the other rounds of a write. A new process then had to prove its address first, which cost the command a fourth round trip. It now counts as harmless, as a permit does.
+
+A review found that to hold. A stranger gets no further than a permit does, and one check of a signature, after which it is disowned. Its `bad-proof` goes under the one finding for all strangers. Blocks are read, and a promise kept, only for a present writer's signature.
+A replay can promise no more than that writer has signed, which costs an `add` one attempt, once. It can make a member read the newest revision and up to 64 pending ones, and gets a short reply. It uses up the writer's credit at that member, down to a newcomer's.
+
+The simulator finds it at seed 92 if a pending folder is no obstacle. It did not soon find a member that forgets its clearance, since that race is narrow, so `TestAFolderThatIsAddedDuringAPutIsNotReplaced` runs an `add` at every point of a `put`.
+
+What is left is a folder whose manifest and label are both hidden by gaps. No member has anything to show then.
 
 ## `add` during a gap
 

@@ -1,6 +1,6 @@
 # What reviews found
 
-**What ships.** Code is read by a reviewer who did not write it, in the part of a stranger, a seated peer, a writer, one steward and a failing disk. A finding is shown by a failing test before it is fixed.
+**What ships.** Code is reviewed independently of its writing, from the side of a stranger, a seated peer, a writer, one steward and a failing disk. A finding is shown by a failing test before it is fixed.
 A fault test that fails is changed only if it is itself wrong, and another reader then checks that its replacement is as strict.
 
 This entry covers the reviews up to `753a175`. They read nearly all of the product, but not the lab or the dashboard's templates. The record of each, change by change, is this file as of that commit.
@@ -85,7 +85,7 @@ These come from reading, and were not tried. [The threat model](../docs/design.m
 
 ## How changed tests are checked
 
-The author of a change wants its tests to pass. So the reviewer reads every existing test or judge that changed, and asks three things. Was the diagnosis true? Does the new test still fail when the bug is planted? What does it no longer check?
+The author of a change wants its tests to pass. So the review reads every existing test or judge that changed, and asks three things. Was the diagnosis true? Does the new test still fail when the bug is planted? What does it no longer check?
 
 Most changes were as strict as before, or stricter. These were not.
 

@@ -43,3 +43,21 @@ So members also name what they have beneath, as in PBFT without signatures. With
 With some unheard it may have neither. One liar and two dead members look just like one honest voter, two dead ones and two liars who hide their votes. To finish the proposal is wrong in the first case, and to pass over it is wrong in the second.
 So a conditional write does neither, and is refused. A handover cannot refuse, since the whole cohort waits for it. It carries the proposal over, and notes on disk that it is no witness for it. Later handovers pass that on.
 Any write without a condition ends the doubt, as does the proposal's proof if there is one. The refusals are [still open](bugs/writes-5.md).
+
+## Settling what had begun
+
+A write can have its votes before a revocation and be published after it, which was [writes-804](bugs/writes-804.md). So `revoke` finishes such writes, by a conditional write whose condition never holds. The question was how to find their blocks.
+
+| option | result |
+|---|---|
+| List the pending proposals | Not enough. An honest voter that has had the proof no longer lists the proposal, and may be the only voter that is heard. |
+| List those, and the revisions that lack a certificate | Not built. A member does not check the certificate that comes with a proof, so the writer could plant a false one. To check them all takes five signatures for each block. |
+| List the pending proposals, and then the names as `ls --blocks` does | Not built. The two lists may come from different members, and one can miss the proof while the other misses the proposal. |
+| **The same t members list both, in that order** | Chosen. It needs no new message, and costs a listing of the collection. |
+
+Each member first shows that it has the term open and forbids the key, so it will not vote for what it has said it lacks. A block is left alone if t members have a revision at least as new, or t lack the proposal.
+Other writers' pending proposals are left alone too, unless they lie above the revoked key's or are [of an earlier term](bugs/writes-2401.md), since to finish one would bring an abandoned write to life. The rule for each block is that of a conditional write, which [the model](../model/README.md) checks as `conditional` and `unforged`. The listing is in the model as `barred`, in one step, and holds in 117,666 states, or 188,350 with members of an earlier release. Five planted bugs each break it. It is not in the simulator.
+
+What is left:
+
+- A member can list a proof that it has not synced. If that loses power before the proof spreads, the proposal is only pending there again.

@@ -28,7 +28,7 @@ A cohort names its members by their cells, in three bytes each.
 
 These are **measured** with the shipped tables and messages in one process, without a network, for 40,000 peers in 65,536 cohorts, of whom 5% are replaced in an hour. It is one run, on a busy machine.
 
-    go test ./internal/protocol/directory -run - -bench FortyThousand
+    go test ./internal/protocol/common/directory -run - -bench FortyThousand
 
 | | |
 |---|---|
@@ -73,6 +73,18 @@ On real packets at 50 ms, 40 s of [`misdirect.toml`](../docs/scenarios/misdirect
 
 No search needed a second wave. The 1,185 reads of the load, of up to 64 KB, had a median of 119 ms and a p99 of 246, and none missed. That tail comes after the charter.
 
+## Saving the guide's round trip
+
+| option | a first read of 4 KB; of 1 MiB, in ms | cost |
+|---|---|---|
+| Ask guides | 110; 154 | |
+| **Hold the directory,** as gateways do | 59; 104 | 4.4 MB, and 0.9 MB an hour |
+| A guide passes the query on | about 85; 130 (calculated) | Not built. A head is believed because it is sealed with a key that the reader shares with that member, and the reader does not yet know the members. Each would have to sign or seal a reply to a request that it cannot tell from a guide's invention, and a reader's NAT would drop it. |
+
+The first two are medians of ten new clients, measured among 14 idle peers at 50 ms and 50 Mbit/s.
+
+A client's five nearest guides are all far once it has been carried to another region. So it also asks six, spread over those that it remembers as distant. In virtual time its first answer then takes 15 ms in each of four regions. Where all peers are equally far, it asks no more than before.
+
 ## Addresses
 
 | option | verdict |
@@ -86,6 +98,29 @@ Nothing can help a reader who knows no address that works. Seeds and stewards' a
 On real processes with the steward dead, ten peers moved in two halves. New readers got every block at the first attempt, after the first half with the original genesis and after the second with a reseeded one, and a rotten copy was repaired.
 With the programs of `up`, all four stewards killed and 11 of 12 peers killed and started on other ports at once, 20 new readers of 20 got their blocks.
 In the simulator the stewards stay down for a day, while a third of 18 peers sleep and move every two hours and the one seed that stays loses its disk. New readers find all 144 blocks each time.
+
+### Addresses that a reader can check
+
+Peers hold only signed addresses, but a reader takes them on a guide's word, and settles disputes by votes and by asking at each. That has had bug after bug. None of these designs is built, and the figures are calculated for 40,000 peers, cohorts of seven and four stewards.
+
+| what a guide shows | more bytes in its answer | more checks on a cold read | the directory | a liar can still name |
+|---|---|---|---|---|
+| **Each member's own numbered, signed addresses** | 490 | 7, or none if they are checked only when two differ | 7.2 MB, from 4.4 | old addresses, which lose to the higher number; invented members |
+| The path from a cohort's cell, with a hash of its members' addresses, to the stewards' epoch | about 950, and so a second packet | 3 for each epoch, so up to 15 from five guides | 2 MB more and a tree; a move rewrites twelve cells | an old edition |
+| The paths of all eight cells | about 4,800, which is more than a stranger may be sent | the same | a tree | an old edition |
+
+The first is the smallest that ends the disputes. The highest number wins, so one honest word is final, and a client needs one table by identity in place of addresses in each route. The transport would look a peer up there and race its addresses,
+and a call would name only an identity. The votes, the disputes, the late answers and the absences would go, which are about 170 lines of `quorum`.
+The stewards' signature on the directory does not serve, since it covers a list of all the pages, and so cannot be checked for one entry.
+
+It waits because the signature must go into the enrolment, the ledger's state and the directory's cells, which is a new level, and peers that enrolled before it have none. Until every network has that level, both ways must stay, and nothing can be deleted.
+Nor would it stop invented members, whose keys are the liar's own. So it does not end [transport-100](bugs/transport-100.md), and it has no bearing on [transport-210](bugs/transport-210.md).
+
+### Stale copies
+
+A held directory and a guide's charter only say whom to ask. A read is fresh when t members say, during that call, that the charter's term is open.
+Among 14 real peers we paused six of a cohort's seven members, one by one until each was unseated, through 258 writes, and then woke them. New clients made 845 reads: 16 with a directory from before, 311 whose first five answers on the way were the first charter,
+206 to whom everybody showed it, and 312 with the real guides. None returned less than had been saved, and none failed.
 
 ## What failed, and our wrong guesses
 

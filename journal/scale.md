@@ -1,9 +1,9 @@
 # What grew with the network
 
 **What ships.** A client remembers as many peers as it does routes, and [any peer can show it the way](routes.md). Peers back off from a slow steward, and come for their stamps spread out in time. Host names work for datagrams as numbers do.
-Each of these mends something that only a run on many machines showed. [docs/scale.md](../docs/scale.md) has the results.
+Each of these mends something that only a run on many machines showed. [docs/scale.md](../docs/scale.md) has the latest results, and [another entry](earlier-scale.md) the earlier ones.
 
-The figures are measured, one run each, in two sets of runs: the first before `77db251`, and the second after it. Both predate `753a175`, and have not been repeated since.
+The figures are measured, one run each. Up to [the runs with the shipped timers](#the-runs-with-the-shipped-timers), they are from two sets of runs: the first before `77db251`, and the second after it. Both predate `753a175`, and have not been repeated since.
 
 ## The problem
 
@@ -79,7 +79,106 @@ Much else changed between the two sets of runs, so none of this measures one cha
   That is not the whole story, since on 60 machines reads were slower still with the tunnel at 75%.
 - **That we could rehearse on smaller machines.** With two cores, a machine did a third as many writes for each core, and we did not find out why.
 
-## What is left
+## What those runs left
 
 In these runs latency still grew with size, and the throughput of each machine fell. Readers among 40,000 peers start with few routes, and no run was long enough to tell how much of the growth was that.
-A route now costs one round trip at any size, but that has not been run on many machines.
+A route now costs one round trip at any size.
+
+## Distant readers, before and after
+
+[The method](earlier-scale.md#cold-readers-far-away-at-all-sizes) was the same for both commits.
+
+| [distant.toml](../docs/scale/distant.toml) | b5562df | 82a2579 |
+|---|---|---|
+| up to 64 KB: p50, p99, ms | 106, **211** | 106, 193 |
+| larger, less their time at 50 Mbit/s | 72, **455** | 23, **215** |
+| all sizes, p99: before the faults; overall; of damaged blocks; of the worst 10 s | 414; 492; 713; 729 | 356; 332; 315; 377 |
+| reads missed, of 45,000 | 0 | 0 |
+| writes: p50, p99, ms; misses | 201, 1,065; 0.4% | 190, 1,442; 0.7% |
+| copies lost; repaired in | 2,153; 130 s | 2,261; 148 s |
+| the median peer's read traffic, MB/s | 1.3 | 1.2 |
+
+Between the two, distant peers began to [serve repair 64 KB at a time](calling-load.md#cold-readers), and large reads lost a round trip. The deaths now hardly show in reads, and repair takes a little longer.
+
+## The runs with the shipped timers
+
+We asked: **is a routeless reader's p99 among 40,000 peers within 200 ms, at 50 ms and 68,000 calls a second, and within 1.5 times that among 4,000 on equally busy machines?**
+One machine cannot tell. It holds about 1,000 peers, so each is met again and again, the directory is small, and the stewards idle. Only at full size is nearly every member a stranger to its reader, while 8,000 heartbeats a second and the evictions share the ledger.
+
+**We spent 980 core-hours, and did not get the answer.** [Another entry](earlier-scale.md#the-first-runs-with-the-shipped-timers) has what we did get, and [a third](where-the-time-goes.md) the next attempt.
+
+Preparing the run showed three faults in the lab's routeless readers, which had only ever met sixty peers.
+
+- Each got a new pass, which at 60,000 reads a second is twelve times what a steward can give to strangers. Each machine now keeps 256.
+- The lab first learned every route, one after another, so as to hide a block's members from its reader. That would have taken two hours.
+- A reader's guides could be on its own machine, and so answer with no delay.
+
+A rehearsal with 30 peers then failed, because leavers that were switched off after two minutes still had seats, and kept them for ten minutes more. They now run on to the end.
+One with 1,000 peers on ten cores collapsed while the stewards shared those with the peers, and passed once they had three of their own.
+
+### What the machines could carry
+
+We had planned on 425 calls a second for each machine of 8 cores. These virtual machines wake a process slowly, and lost up to a quarter of their time to other tenants.
+
+| routeless readers; 25 to 40 s of load | peers on a machine | its calls a second | busy | read p99, ms |
+|---|---|---|---|---|
+| 4,000 peers, with faults | 250 | 425 | over 90% | about half missed |
+| the same | 250 | 85 | 51% | 238 |
+| 2,000 peers on other machines, no faults | 200 | 68 | 28% | 156 |
+| the same, with a timer slack of 1 ms | 200 | 68 | 32% | 156 |
+| without that | 200 | 170 | 53% | 166 |
+| the same | 200 | 340 | 79% | 2.9% missed |
+
+A new client that hears nothing for 250 ms begins to dial, so a machine that falls behind adds handshakes to its work. We split the question in two: `full-*.toml` has routeless readers at a fifth of the load, and `peak-*.toml` the whole load from long-lived clients.
+[`busiest-block.toml`](../docs/scale/busiest-block.toml) showed that one cohort cannot take the busiest key's reads and writes together, so the second keeps them apart.
+An [earlier run](../docs/scale/one-block.toml) had taken as many writes, but of 256 bytes, with half of the reads and no delay ([before](../docs/scale/results/one-block-before.json) and [after](../docs/scale/results/one-block.json) votes were held).
+
+### What we mended
+
+| fault | how we knew | change |
+|---|---|---|
+| A read waited for ever for a copy that it had asked of an evicted member, whom guides still named. That answer is set aside, since no charter seats its sender. While three liars claimed something newer, the true revision was then never fetched. | Among 4,000 peers, 3 of 46,378 final reads ran out of time, which the checker counts as violations. The copies were on seven disks or more. | A request whose answer has been set aside is not counted on. |
+| A peer chooses whom to ping before it has a seat, when it knows only the stewards. | A steward's packets doubled as soon as the peers had readers. | With over 1,024 founders, nobody pings a steward. It then got 1,280 packets a second, and not 2,030. |
+| libp2p panics if it is closed in the midst of a direct dial, and the dial's timeout defeated our guard. | A rehearsal on starved cores crashed. | Only each address has a timeout. |
+| The lab asked the machines one by one when to start, which would have outlasted its notice. | We calculated 16 s against 6. | It asks them all at once. |
+
+### Three attempts at 40,000
+
+| attempt | what happened |
+|---|---|
+| All peers start within 20 s. | One steward fell behind in the first seconds. Peers dialled it 205,000 times in two minutes, and it reached block 21 while the others passed 60. We stopped it as the seats were being given out. |
+| Machines start 0.35 s apart, and the stewards get the quietest. | All enrolled, and the founding block took 11 s. Then 459,000 seats were fetched at once, and the stewards refused nearly everything. After three minutes, 15% of one machine's seats were ready. Pausing every peer, and waking them over 100 s, did not help. |
+| Founders also fetch their seats in turn, 3 ms apart (`004ee65a3`). | 3,900 seats a second became ready, with hardly a refusal. At 60% that fell to none within a second, and had not resumed 80 s later. |
+
+We then ran 20,000 with turns of 6 ms, and that network was founded twice without trouble. Those are the turns that ship.
+
+### The lab slowed its stewards
+
+In the routeless run of 20,000, the stewards took 17,000 peers for silent within 40 s of unseating the dead, and had not recovered five minutes later. Yet their machines were under half busy.
+Dumps of their stacks showed **one** goroutine that waited for a heartbeat's mark to be synced.
+
+A steward puts such a reply off, through `rpc.SoonHandler`. The scheduler relies on that, and serves a backlog of over 256 heartbeats on its one goroutine. But the lab wrapped the steward in a plain `rpc.Handler`.
+So once a backlog had formed, each peer that had written anything cost the whole queue a sync, of which there are a hundred a second.
+
+| `BenchmarkHeartbeats` with 3,000 peers on three busy cores, and the steward paused for 1 s | leases | heartbeats lost |
+|---|---|---|
+| the steward as it ships | 20,177 | 0 |
+| wrapped in `rpc.HandlerFunc`, as in the lab | 2,971 | 15,246 |
+
+That fits both runs of 20,000, and the last two attempts at 40,000, though their stacks did not show it. It does not explain the first attempt, in which no peer had a seat yet. The runs of 4,000 had the same fault, and did not set it off.
+The lab now passes such replies through, but we found the fault only when the machines had been given back. So we do not know whether founders need their turns at all.
+
+### Our wrong guesses, this time
+
+- **That retries were swamping the stewards, after a checkpoint had stalled them.** The retries were real, but they followed. We mended the symptom while 204 machines waited, when a steward that served nothing with idle cores should have sent us to its stacks.
+- **That a benchmark of 100,000 heartbeats vouched for the lab's stewards.** It did not go through the lab. Pausing the stewards for a second among 4,000 peers would most likely have shown the fault, for a hundredth of the cost.
+
+### What is open
+
+- The question itself. Before the next attempt, pause the stewards in a run of 4,000 under writes, and see that they recover.
+- A steward that new peers have never heard gets dialled by all of them, and may never catch up.
+- At peak load among 20,000, clients had too many calls in progress before the stewards failed. We suspect the busiest blocks, but did not look.
+- Among 20,000, the worst 10 s came while the first liars were being evicted, ten a second. Every peer then copies each change of the directory, which may be the cost.
+- Some peers' requests for stamps were refused as busy or timed out, minutes before the mass repair.
+- A read of a named revision pursues liars' claims of other revisions, which cannot matter to it. With three liars such reads took 1.5 to 2.8 s.
+- A guide decodes a page of the directory for each cell that it looks up. That was 9% of the peers' processor time on an overloaded machine.

@@ -1,16 +1,17 @@
 # Seating: who sits where, and when a term starts
 
-**What ships.** Each identity draws one lot, from a seed made after its admission, and the lot fixes 16 points on a ring.
+**What ships.** This is level 4. Level 5 keeps the lots and the candidates, and [changes the points, the weights and the pace of growth](capacity.md).
+Each identity draws one lot, from a seed made after its admission, and the lot fixes 16 points on a ring.
 A cohort's candidates are the first 14 present peers on the ring from its prefix on, which is twice its seats. A seat only ever goes to a candidate, or back to a peer that has had it. Of the candidates, one that still has the bytes comes first, and then the least loaded, of another operator if there is one.
 A peer that returns within a week takes back its own seats, as [sleepers](sleepers.md) describes. Its weight is what its invitation vouches for, or less if it says so.
 The cohorts double when there have been peers enough for a whole week, counting at most 16 for one invitation or operator.
 
-`internal/protocol/ledger` is a state machine without I/O, so all of this was tried on the shipped code with simulated peers.
+`internal/protocol/steward/ledger` is a state machine without I/O, so all of this was tried on the shipped code with simulated peers.
 Figures are **simulated** unless marked, on a shared, busy machine: counts repeat exactly, and times are rough. Weeks and minutes are those of the public timing.
 
-    go test ./internal/protocol/ledger -run OnePercent -v -siege-days 365 -siege-seeds 20 -timeout 0
-    go test ./internal/protocol/ledger -run '^$' -bench 'Rotation|FreshIdentities|FortyThousand' -benchtime 1x
-    go test ./internal/protocol/ledger -run Invariants -seeds 400
+    go test ./internal/protocol/steward/ledger -run OnePercent -v -siege-days 365 -siege-seeds 20 -timeout 0
+    go test ./internal/protocol/steward/ledger -run '^$' -bench 'Rotation|FreshIdentities|FortyThousand' -benchtime 1x
+    go test ./internal/protocol/steward/ledger -run Invariants -seeds 400
 
 ## The problem: a seat could be drawn again and again
 

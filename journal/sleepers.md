@@ -1,6 +1,6 @@
 # Sleepers: a seat waits for a member that is expected back
 
-**What ships.** Each seat remembers the last four peers that copied its bytes, and the earliest of them that is present sits in it ([`standin.go`](../internal/protocol/ledger/standin.go)).
+**What ships.** Each seat remembers the last four peers that copied its bytes, and the earliest of them that is present sits in it ([`standin.go`](../internal/protocol/steward/ledger/standin.go)).
 Whoever sits there while an earlier one is expected back is a stand-in. It takes over the proofs, votes and keeps new writes, but its seat is bare: it fetches no older bytes.
 A peer that stopped in good order is expected for twelve hours. One that fell silent is expected for twice as long as it has lately needed to come back, and for ten minutes if it never has.
 At most two seats of a cohort are bare, empty, or newly filled in place of a member that is gone. A newcomer waits for vacancies, and takes seats from others only where there has been none for a day.
@@ -63,7 +63,7 @@ Waiting for vacancies leaves loads less even. At 5% a day, a tenth of the peers 
 
 ## What it costs
 
-A sleeper that dies in its sleep is replaced twelve hours late. This is the chance that one block is lost in a year at full size, with 5% rotation an hour and a quarter of the peers sleepers (**calculated**, by `lanternlab forecast`).
+A sleeper that dies in its sleep is replaced twelve hours late. This is the chance that one block is lost in a year at full size, with 5% rotation an hour and a quarter of the peers sleepers (**calculated**, by [a formula that has since gone](year.md#what-it-replaced)).
 It leaves out the copies that stand-ins keep from other nights.
 
 | peers that keep nothing, and are never caught | sudden departures | nobody is waited for | **what ships** | one seat may be bare | two may |

@@ -45,7 +45,7 @@ The price is that a file's length no longer shows how far the log reaches, so op
 
 ## Compaction
 
-A compaction finds the live records by a pass over the index, so it reads nothing dead, and damage to the log cannot hide a record from it.
+A compaction finds the live records by a pass over the index, so it reads nothing dead, and damage to the log cannot hide a record from it. A [large store](large-peer.md) first skims its victims.
 
 It does not copy removals forward, since that would mean knowing which older files still mention each revision. So a rebuild can bring back a valid proof, which is then released again.
 

@@ -1,11 +1,11 @@
 # Repair in a storm: how fast, and who gives way?
 
-**What ships.** A handover moves proofs, and the bytes follow through [the readers' fetcher](../internal/protocol/fetch), 64 KB at a time: a batch of small blocks, or a piece of a large one.
+**What ships.** A handover moves proofs, and the bytes follow through [the readers' fetcher](../internal/protocol/common/gather), 64 KB at a time: a batch of small blocks, or a piece of a large one.
 The peer that fetches keeps one congestion window for all of it, which goes by delay as LEDBAT's does, and takes between a twentieth and a half of a processor. That is [the pacer](../internal/flow/pacer.go).
 The peer that serves has no pacer. Repair is the lowest class of its fair queue and of its shaper, where it falls back to an eighth of the line while a queue stands.
 
 A member that is far behind takes over its seat at that pace, from a random moment, so long as t others can open the term without it. If they cannot, only as many as the cohort lacks **hurry**, which is to work at full speed.
-While writers go on waiting, one more hurries each second. That rule is [`cohort/hurry.go`](../internal/protocol/cohort/hurry.go), and a mistake in it costs only time.
+While writers go on waiting, one more hurries each second. That rule is [`cohort/handover_pace.go`](../internal/protocol/peer/cohort/handover_pace.go), and a mistake in it costs only time.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Uploading a block once
 
-**What ships.** A writer sends each byte of a block over 8 KB once. It deals the block's pieces among the members, tells each whom to fetch the rest from, and proposes only when t of them have it all.
-The code is [`protocol/upload`](../internal/protocol/upload), and [the design](../docs/design.md#uploading-once) has the steps. A smaller block goes whole to every member, [by datagram](write-connection.md).
+**What ships.** A writer whose line has no room for [whole copies](whole-copies.md) sends each byte of a block over 8 KB once. It deals the block's pieces among the members, tells each whom to fetch the rest from, and proposes only when t of them have it all.
+The code is [`protocol/client/upload`](../internal/protocol/client/upload), and [the design](../docs/design.md#uploading-once) has the steps. A smaller block goes whole to every member, [by datagram](write-connection.md).
 
 All figures are measured, on a busy shared machine, in **one run each** unless more are listed. They come from the commits between `ea68a0f` and `6d835dd`, and those just after.
 
@@ -46,6 +46,12 @@ These are shares of the speed of one plain TCP copy through the same line. The f
 `add` meets its aim of 0.75, narrowly: other runs, beside other work, gave as little as 0.59. **`restore` misses its aim of 0.85.** It reached 0.90 to 0.93 with the reads and folders of `75ff442`, which asked for nothing on a guess.
 Its window keeps a short queue overflowing, and some pieces then come twice. A smaller window (1.5 times the path's capacity, for 3) wasted less but left the line idle, and gave 0.70 at 20 Mbit/s.
 
+Later, on three busy cores, `add` through 20 Mbit/s had 0.76 and 0.78 at `45f37656`, and 0.65 to 0.73 once whole copies and much else had come. The next write waited for the last piece of every earlier one, which was often on a starved connection. It now waits only for most of them, which gave 0.77 and 0.75. **An aim of 0.85 is missed.**
+
+By `7c79709e` it had fallen to 0.64 and 0.67, and the line carried 1.49 and 1.43 bytes for each. Sources were refusing a quarter of the orders as busy, though they had 50 Mbit/s and no readers, and the writer then sent those pieces again.
+A writer with a large file now has a busy source asked up to four more times. In traced runs it sent no piece twice, where it had sent 14 and 28% more than the file, and its line carried 1.16 bytes for each.
+Their host was too busy to time them well: `add` took 28.0 s against 29.5, in one run each. Twelve tries saved no more bytes than four. To start the next write sooner (`61d79543`, `XA=0.4`) gave 25.8 and 26.2 s against 27.2 to 30.0. That is not kept; [timed again](guards.md#starting-the-next-write-sooner), it gained three points of the line. **We have not found why the sources are busy,** and the aim is still missed.
+
 The line also drops some of what the writer's machine sends, since several TCP flows share a queue of 50 ms. Counting those packets too, `add` sent 1.5 bytes for each at 5 Mbit/s, and 1.3 at 20.
 
 ## In a busy network
@@ -65,13 +71,19 @@ They sent 3.1 and 3.3 copies on `home`, and 1.4 on `world`. That is the intended
 
 **`world` passes only when its slow peers are lucky in their seats.** A line of 8 Mbit/s carries 0.93 MB/s. An average member takes in 0.7 MB/s of writes, and one in the busiest cohort from 0.9 MB/s with 15 peers to 1.6 with 60 (calculated).
 Such a member must fall behind, and can catch up only when the load ends. It now does so without holding others up, and it [claims less capacity](../internal/peer/capacity.go), so that it inherits no seats from the dead.
-But it gives up the seats that it has only at the ledger's pace, one in a quarter of an hour, which is longer than a run.
+But it gives up the seats that it has only at [the ledger's pace](capacity.md#what-a-line-can-serve), which is mostly slower than a run.
+
+## One rule for lateness
+
+Six fixes had left separate rules for blocks of at most f pieces: their own deadline, how many members to try next, and who must be among the first. Two more said when a writer makes up for busy members.
+One deadline now serves all: twice the time that the drafts and the others' pieces took, and two seconds. A fast writer no longer needs the other two. The tests of those fixes pass as they were.
+With it, `put` of 1 MiB through 20 Mbit/s takes 1,346 ms, or 1,487 if two members stall and 1,849 if two withhold.
 
 ## What it costs
 
 On loopback with five cores, in two alternating runs, a write of 512 KB took 16.7 and 16.4 CPU-ms at `75ff442`, and takes 30.8 and 25.6 now. **That is far under the guard of 1.0 times etcd.**
 The same bytes move, but in some 80 calls where there were 14, and every member copies them once more. A write of 4 KB is unchanged, at 3.7.
-A writer with a fast line could send seven whole copies as before. We did not build that, since it would be a second path that only benchmarks and data centres take.
+A writer with a fast line could send seven whole copies as before. We did not build that at first, thinking that only benchmarks and data centres would take it. [That was wrong](whole-copies.md).
 
 A large write also takes three more round trips than it did, and a member holds its pieces in memory for five seconds. The median peer of `home` went from 50 MiB to 68.
 

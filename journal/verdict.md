@@ -2,7 +2,8 @@
 
 ## What ships
 
-- `status`, the dashboard and a gateway's metrics show one verdict, `ok`, `degraded` or `damaged`, with reasons in sentences. [`survey.Judge`](../internal/protocol/survey/verdict.go) makes it from a survey's figures, and does nothing else.
+- `status`, the dashboard and a gateway's metrics show one verdict, `ok`, `degraded` or `damaged`, with reasons in sentences. [`survey.Judge`](../internal/protocol/client/survey/verdict.go) makes it from a survey's figures, and does nothing else.
+- A reported loss or omission is damage only if [the survey's own read of it fails](#reports-are-leads).
 - A gateway whose own last write has just failed does not call the network `ok`.
 - A call that fails says whether the caller's own line, the stewards or the cohort is the cause.
 - `where` on a folder checks every chunk, and names the files that are lost or short of copies. [How it checks them](holding.md) has changed since the figures below.
@@ -36,6 +37,25 @@ Members are asked at slightly different moments, so under writes their counts al
 | **Ask those who seem behind again, half a second later** | 65 of 65 |
 
 The first option is the shipped code without its call to `lookAgain`.
+
+## Reports are leads
+
+Peers report omissions and losses when timers run out. Three bugs came of that: [repair-1031](bugs/repair-1031.md), [verdict-1100](bugs/verdict-1100.md) and [verdict-2300](bugs/verdict-2300.md). In each, slow leavers had every byte.
+
+| option | what happens |
+|---|---|
+| Longer timers, or ones that go by size | Not built. Some line is slower than any guess. |
+| Read every reported loss whole, one at a time, until one fails (`2c339598`) | With over 1,024 it read none, and believed them. It called a read failed that had run out of time, met a busy holder, or was of a pruned revision, and in a glance one whose cohort was outside the sample. Beside the slow leavers of verdict-2300, `status` took 1.5 to 34 s and said `damaged`. |
+| Use the client's own read | Not built. It runs one read at a time on a link, and its refusal does not tell a busy holder from none. |
+| Samples alone | Not built. Members that give samples and refuse readers would pass. |
+| **A sample and then one piece, of up to 16 revisions drawn at random** | Chosen. Beside the same leavers, and with the fix of that bug, `status` took 1.1 to 5.4 s and said `degraded`. |
+
+A read has three outcomes. It is *served* if a true piece comes, or if more than f members say that the revision is pruned. It is *undecided* if a holder gives a true sample and is too busy for the piece, if more than f members or more than f leavers are busy, slow or still taking over, or if some have not had 3 s when the time runs out. Otherwise it has *failed*.
+So a silent peer fails a read, and so do up to f that plead busy without a sample. If they did not, one liar could keep any loss from the verdict. The price is that a lone holder which is too busy even for a sample is out of reach, as it is for a reader.
+
+Eight of the ledger's losses are read while the peers are being asked, since one slow peer can use up the dashboard's 8 s. Unless one has failed, eight more follow. Those that members still report come first then, because the ledger lags up to half an hour behind repair.
+
+What a signed charter or epoch shows needs no read: a gap, or two histories. Nor does the silence of t members, which the survey has met itself. A loss that the ledger only counts cannot be read, so it is `degraded` until members name some of it.
 
 ## No old verdicts
 
@@ -77,7 +97,7 @@ if it has over 10,000 more folders and links than its files and distinct listing
 
 A loss may end only on the word of members who know which revision it was. The ledger is bounded, so beyond 1,024 it keeps no reference, and only the members' proofs still name the revision.
 If those proofs are damaged too, take two runs that differ only in which revision was lost, and in both of which the same one is written back. The ledger and the members are then the same in both, and the loss has ended in just one. So no rule can end it.
-The other cases in the README's limit are not of that sort. They could end without a vote, but only by new rules of the ledger, and so at a new level.
+Such a loss now keeps the verdict only `degraded`, since no read of it can fail. The other cases in [that limit](../docs/known-issues.md#limits) are not of that sort. They could end without a vote, but only by new rules of the ledger, and so at a new level.
 
 ## Wrong guesses
 

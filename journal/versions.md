@@ -1,6 +1,6 @@
 # Programs of different versions
 
-**What ships.** Every frame and datagram begins with the version of its messages. A node answers a stream of another version with one byte, and both ends log the mismatch. A test pins the encoding of every message, so that none can change unnoticed. From version 6 on, messages change by new codes and [levels](levels.md), and the version stays.
+**What ships.** Every frame and datagram begins with the version of its messages. A node answers a stream of another version with one byte, and both ends log the mismatch. A test pins the encoding of every message, so that none can change unnoticed. Messages should change by new codes and [levels](levels.md), so that the version stays. Version 7 [was an exception](levels.md#level-7-came-with-a-restart-of-all-nodes).
 
 ## The problem
 

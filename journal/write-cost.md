@@ -1,8 +1,8 @@
 # What a write costs
 
-**What ships.** The writer sends a small block to all seven members, and [a larger one once](upload-once.md). Each member checks every signature with [a library](signatures.md), and shares its syncs among concurrent writes.
+**What ships.** The writer sends a small block to all seven members, and a larger one [to all](whole-copies.md) or [once](upload-once.md), as its line allows. Each member checks every signature with [a library](signatures.md), and shares its syncs among concurrent writes.
 A Bloom filter tells the store that a block is new. No write waits for another in order to save processor time.
-Both [guards on the cost of writes](../docs/performance.md#the-guards-on-cost) are missed: that for small ones because of [what we deleted](#what-the-deletions-cost), and that for large ones because they are [uploaded once](#what-uploading-once-costs).
+Both [guards on the cost of writes](earlier-figures.md#the-guards-at-d167b8e) are missed: that for small ones because of [what we deleted](#what-the-deletions-cost), and that for large ones because they are [uploaded once](#what-uploading-once-costs).
 
 We built four more things to make writes cheaper, and have deleted them all.
 
@@ -111,8 +111,59 @@ Sending pieces and replies is a fifth of the peers' time, receiving them a seven
 We removed the one plain waste. A member allocated each gathered piece twice, as a reply and again as part of the draft, and those two were three quarters of all that it allocated.
 Since `d167b8e` it keeps the replies, and joins them in a reused buffer when it votes. In alternating runs on seven busy cores, a write took 27.1, 28.4 and 23.4 ms before, and 25.4, 23.6 and 24.2 after, so the gain is within the noise.
 
-We did not build a buffer under TLS that would send a piece's five records in one system call. We estimated 8% for it, where the guard needs 30%.
-Nor does a near writer send whole copies, which would be a second path for the sake of a benchmark. We accept the cost, because [a real writer's uplink](upload-once.md) carries a seventh as much.
+## A second try
+
+We then aimed at half of `7df0df12`'s time for 4 KB, and a third for 512 KB. **Both aims were missed.**
+
+In three alternating runs on seven idle cores, a write of 4 KB took 5.6, 5.7 and 5.3 ms against 4.1, 4.2 and 4.1. One of 512 KB took 23.6, 22.1 and 18.7 against 44.3, 29.6 and 27.3. Those figures include every other change since, such as [signed acknowledgements](certificates.md).
+
+| change | what it gave by itself |
+|---|---|
+| [Whole copies](whole-copies.md) | 36.8 to 27.9 ms at 512 KB, in one pair of runs on three busy cores |
+| A member reuses the memory of those, and frees it at the proof. | Copying fell from 10.4% of the peers' profile to 3.8%, and the collector from 4.7% to 2.4%. |
+| A batch of TLS records leaves in one system call. | System calls fell from 38% of the writer's profile to 33%. We had hoped for more. |
+| Near members get the bytes with the proposal. | 27.8 and 25.6 ms to 21.2 and 24.2, when forced. Under saturation about half of the writes take that way, since round trips then look long. |
+| Not kept: concurrent checks of signatures join in one of the library's batches (`096d721b`, `XA=1`). | Checking fell from 32 and 34% of the peers' profile to 25 and 27%, but a write of 4 KB took 6.8 and 8.8 ms against 6.9 and 5.9. |
+| Not kept: every round goes by stream (the same commit, `XC=1`). | 5.7 and 6.5 ms against the same, which is within the noise |
+
+Signatures are still two fifths of a small write. If they cost nothing it would take about 0.75 of `7df0df12`'s time (calculated), so the aim also needs fewer messages and records, as from votes on whole batches. That changes the proof's format.
+In a profile of the peers at `fe9c05a0`, checking a proof's five votes took 27%, checking the writer's signature 7%, and signing 5%. We found nothing that is checked twice. Of the signing, 3% was for the acknowledgement, and to keep the certificate took another 6%.
+A large write is now mostly passes over its bytes: the kernel's copies, AES, BLAKE3 and the CRC, at each of seven members. With 64 writes under way none of them finds the bytes in the processor's cache.
+
+## A third try
+
+A write of 4 KB had come to cost 28% more than at `7df0df12`. We profiled both on ten cores, and scaled each profile by its time for checking proofs, which has not changed. **The rise is mostly the certificate, and we won back only about 4%.**
+
+| in one write | `7df0df12` | now | the least for these rules |
+|---|---|---|---|
+| signatures made | 8 | 15 | 11, if only five members signed |
+| signatures checked | 48 | 53, in 16 calls | 47, if nobody checked its own |
+| messages | 28 | 42 | 35, if a certificate had no answer |
+| syncs, before any are shared | 15 | 15 | 15 |
+
+Those are counted from the code. Nothing is checked twice, and each proof and certificate is already one batch.
+The peers took 23% more: 7 points for keeping the certificate, 7 for sending replies, and 3 for signing the acknowledgement. The writer took 55% more: 16 points for checking the acknowledgements, and about 17 for sending and receiving.
+
+Identical runs differed by a factor of two on our busy machine, so rivals ran at the same time on the same cores. A figure is one pair's ratio of processor time for a write, after to before.
+
+| change | what it gave by itself |
+|---|---|
+| On a stream, a certificate and its answer wait up to 10 ms to share a system call with the next frame. | At 4 KB: 0.93, 0.99, 0.95, 0.99 |
+| A writer whose stream is busy with short calls sends certificates there, and not by datagram. | Against the row above: 0.90, 0.94. The limit to short calls came later. |
+| The store scans a block in order before it takes the CRC. | The CRC fell from 8.1% of the peers' profile at 512 KB to 3.7%, with the scan. |
+| A request's buffer grows in steps that end at its length. | Copying fell from 6.9% of that profile to 5.6%. |
+| Not kept: the same scan before BLAKE3 | At 512 KB: 1.02, 1.00, 0.96 |
+
+| all four together | ten cores | three cores |
+|---|---|---|
+| 4 KB | 0.99, 1.01, 0.95, 0.93, 0.99, 0.96, 0.96, 0.92 | 1.12, 1.02, 1.01, 1.00, 0.94 |
+| 512 KB | 1.03, 1.00, 0.98, 1.03, 0.89, 1.15, 0.98, 0.94 | 0.76, 1.00, 1.08, 0.84, 0.92 |
+
+So small writes gain only where cores are to spare, and the gain of large ones is clear in the profile alone. A sixth pair on three cores gave no figures, since the new version had a write refused as busy while it was being set up. Both versions had such refusals there.
+
+The CRC of 512 KB takes 0.05 ms in the processor's cache, and 0.3 to 0.5 ms outside it, where a plain copy takes 0.1 to 0.2. With the scan it takes 0.13.
+
+We did not let a member skip its own vote in a proof. That would save about 2% (calculated), and give the verifier a way to pass a signature unchecked.
 
 ## What failed
 

@@ -1,4 +1,4 @@
-/* What both models share: one block, and a cohort of N in which F lie and T commit.
+/* What the models share: one block, and a cohort of N in which F lie and T commit.
  *
  * The block has the revisions 1 to REVISIONS, with one proposal at each. A set of revisions or of members is a mask.
  * Members 0 to HONEST-1 are honest. The liars have no state: they sign everything, and say whatever does most harm.

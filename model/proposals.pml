@@ -1,5 +1,5 @@
 /* One certificate: t votes are a proof. The switches choose when a pending proposal may go, and what a handover carries.
- * Their defaults are the rules of docs/design.md. README.md says what is checked, and what is left out.
+ * Their defaults are the rules of 7df0df12, and the variant "shipped" has those of docs/design.md. README.md says what is checked, and what is left out.
  */
 #include "cohort.h"
 
@@ -44,8 +44,33 @@
 #ifndef NAMED_BY
 #define NAMED_BY 0 /* how many members must have the proof of the very revision that a fresh read returns */
 #endif
+#ifndef SETTLES
+#define SETTLES 0 /* a read hears the members one by one, and a certificate will do in their place */
+#endif
+
+#ifndef REVOKE_LISTS
+#define REVOKE_LISTS 0 /* revoke has the members list their unfinished writes, and the property "barred" judges that */
+#endif
 
 /* These are for planting bugs. */
+#ifndef LISTERS
+#define LISTERS T
+#endif
+#ifndef LISTS_PROOFS
+#define LISTS_PROOFS 1 /* a member lists its newest proof beside its pending proposals */
+#endif
+#ifndef FINISHES_CARRIED
+#define FINISHES_CARRIED 1 /* revoke also finishes other writers' proposals of earlier terms */
+#endif
+#ifndef SETTLED_BY
+#define SETTLED_BY T /* revoke leaves a proposal alone if so many show a proof that is as new */
+#endif
+#ifndef KEEPS_BARE
+#define KEEPS_BARE 0 /* a member says that it keeps a superseded revision, though it has only the proof */
+#endif
+#ifndef SAID_IN_TERM
+#define SAID_IN_TERM 1 /* a read counts only what the members of one term have said */
+#endif
 #ifndef VOTES
 #define VOTES T
 #endif
@@ -80,6 +105,7 @@ typedef Member {
 	byte bare;      /* those of has whose bytes it lacks, which takes CARRY=NAMES */
 	byte unvouched; /* it is no witness for this revision, or any below */
 	byte voted;     /* what it has voted for in this term, and is still short of votes */
+	byte said;      /* what it may have told some reader in this term that it keeps */
 }
 
 /* During a handover, the second half has the members of the old term. */
@@ -108,11 +134,12 @@ byte lie, lieProof; /* the proposals that the liars list, and the proof that the
 bit  stays, lowestFirst, onlyTop;
 
 hidden byte list[N], mute[N], shown, tops, listed, listers, witnesses, doubtful, cleared, top, held, copies, swap;
-hidden byte conditional, fresh, steady, survives, read_kept, readable, whole, spares, unforged, no_effect, unstalled;
+hidden byte conditional, fresh, steady, survives, read_kept, readable, whole, spares, unforged, no_effect, unstalled, barred;
+hidden byte newest[N], asNew, finishes;
 
 #define DOUBTED(r) (REVOKED == WITNESSED && HAS(revoked, r))
 
-#define KEY(x)      (x.has | x.proofs << 4 | x.bare << 8 | x.unvouched << 12 | x.voted << 16)
+#define KEY(x)      (x.has | x.proofs << 4 | x.bare << 8 | x.unvouched << 12 | x.voted << 16 | x.said << 20)
 #define SWAP(field) swap = m[j].field; m[j].field = m[j+1].field; m[j+1].field = swap
 
 /* settle ends a step. Liars sign everything, so a proof, a save or a read counts from the first moment at which it could exist. */
@@ -127,16 +154,21 @@ inline settle() {
 			when(copies + F >= ACKS, saved = saved | BIT(s));
 			if
 			:: NAMED_BY == 0 -> count(NEWEST(m[j]) <= s); n = (n + F >= HEADS)
+			:: SETTLES ->
+				each(j, 0, HONEST-1)
+					when(HAS(m[j].proofs, s) && (HAS(BYTES(m[j]), s) || NEWEST(m[j]) == s || KEEPS_BARE), m[j].said = m[j].said | BIT(s))
+				next(j);
+				count(HAS(m[j].said, s)); n = (n + F >= NAMED_BY || HAS(saved, s))
 			:: else          -> count(HAS(m[j].proofs, s)); n = (n + F >= NAMED_BY && copies > 0) /* more than f say that they hold it */
 			fi;
 			when(n && HAS(proven, s), returned = returned | BIT(s))
 		next(s);
-		each(j, 0, HONEST-1) m[j].voted = m[j].voted & ~proven next(j)
+		each(j, 0, HONEST-1) m[j].voted = m[j].voted & ~proven; m[j].said = m[j].said & ~returned next(j)
 	:: else
 	fi;
 	each(k, 1, SORTED * (ready-1))
 		each(j, 0, ready-2)
-			when(KEY(m[j]) > KEY(m[j+1]), SWAP(has); SWAP(proofs); SWAP(bare); SWAP(unvouched); SWAP(voted))
+			when(KEY(m[j]) > KEY(m[j+1]), SWAP(has); SWAP(proofs); SWAP(bare); SWAP(unvouched); SWAP(voted); SWAP(said))
 		next(j)
 	next(k);
 	i = 0; r = 0; heard = 0; lie = 0; lieProof = 0; stays = 0; lowestFirst = 0; onlyTop = 0
@@ -313,6 +345,41 @@ inline reserve() {
 	fi
 }
 
+/* census is catalogue/unsettled.go: revoke hears the members in heard, and decides whether to finish the block's writes.
+ * To finish them is a reservation, which "conditional" covers. If it does not, no proof of a revoked writer may come up later.
+ * A list of names has no proofs, so the liars may name any revision as their newest. */
+inline census() {
+	each(j, 0, N-1)
+		if
+		:: j < HONEST -> list[j] = PENDING(m[j]); newest[j] = NEWEST(m[j])
+		:: else       -> list[j] = lie;           newest[j] = lieProof
+		fi
+	next(j);
+	finishes = false;
+	each(s, 1, REVISIONS)
+		asNew = 0; n = 0; listed = false;
+		each(j, 0, N-1)
+			if
+			:: HEARD(j) ->
+				asNew = asNew + (newest[j] >= s);
+				n = n + (newest[j] < s && !HAS(list[j], s));
+				listed = listed || HAS(list[j], s) && (HAS(revoked, s) || s < first && FINISHES_CARRIED) || LISTS_PROOFS && newest[j] == s
+			:: else
+			fi
+		next(j);
+		when(listed && asNew < SETTLED_BY && n < LACKERS, finishes = true)
+	next(s);
+	each(s, 1, REVISIONS)
+		count(NEWEST(m[j]) < s);
+		if
+		:: barred && !finishes && HAS(proven & revoked, s) && n + F >= HEADS ->
+			barred = false;
+			printf("the writer of %d is taken for stopped by the set %d, though it has a proof that a fresh read can miss\n", s, heard)
+		:: else
+		fi
+	next(s)
+}
+
 /* judge works out every property, for every read and every reservation that could be made now. */
 inline judge() {
 	held = 0; copies = 0; shown = 0;
@@ -332,13 +399,18 @@ inline judge() {
 		when(HAS(proven, s) && n + F >= T, no_effect = false)
 	next(s);
 
-	conditional = true; unforged = true; unstalled = true;
+	conditional = true; unforged = true; unstalled = true; barred = true;
 	each(heard, 1, UPTO(N))
 		each(lie, 0, (SIZE(heard) >= PROMISES && heard > UPTO(HONEST) -> UPTO(REVISIONS) : 0))
 			each(lieProof, 0, REVISIONS)
 				when(SIZE(heard) >= PROMISES && (lieProof == 0 || HAS(proven, lieProof)), reserve())
 			next(lieProof)
-		next(lie)
+		next(lie);
+		if
+		:: REVOKE_LISTS && SIZE(heard) >= LISTERS && (proven & revoked) != 0 ->
+			each(lie, 0, UPTO(REVISIONS)) each(lieProof, 0, REVISIONS) census() next(lieProof) next(lie)
+		:: else
+		fi
 	next(heard);
 	heard = 0; lie = 0; lieProof = 0;
 	assert(CHECK)
@@ -398,7 +470,8 @@ active proctype world() {
 				oldFirst = first; first = r; ready = 0;
 				each(j, 0, HONEST-1)
 					OLD(j).has = m[j].has; OLD(j).proofs = m[j].proofs; OLD(j).bare = m[j].bare; OLD(j).unvouched = m[j].unvouched;
-					m[j].has = 0; m[j].proofs = 0; m[j].bare = 0; m[j].unvouched = 0; m[j].voted = 0
+					m[j].has = 0; m[j].proofs = 0; m[j].bare = 0; m[j].unvouched = 0; m[j].voted = 0;
+					when(SAID_IN_TERM, m[j].said = 0)
 				next(j)
 			:: else
 			fi;

@@ -181,6 +181,14 @@ func (r Revision) Compare(o Revision) int {
 // After reports whether r is newer than o.
 func (r Revision) After(o Revision) bool { return r.Compare(o) > 0 }
 
+// Next returns the lowest revision that is after r.
+func (r Revision) Next() Revision {
+	if r.Seq++; r.Seq == 0 {
+		r.Term++
+	}
+	return r
+}
+
 func (r Revision) IsZero() bool                 { return r == Revision{} }
 func (r Revision) String() string               { return fmt.Sprintf("%d.%d", r.Term, r.Seq) }
 func (r Revision) MarshalText() ([]byte, error) { return []byte(r.String()), nil }

@@ -188,6 +188,11 @@ func (l *lineage) bridges(e *SignedEpoch) bool {
 	return n < len(l.successions) && e.Bridge.Root(e.Hash()) == l.successions[n].History
 }
 
+// isOutrunBy reports whether e has a bridge from a change of stewards that l does not know.
+func (l *lineage) isOutrunBy(e *SignedEpoch) bool {
+	return len(e.Bridge.Siblings) > 0 && int(e.Council) >= len(l.successions)
+}
+
 // bridgesPart reports whether two epochs of one council have bridges to different histories. A council leaves only one.
 func bridgesPart(a, b *SignedEpoch) bool {
 	return a.Council == b.Council && len(a.Bridge.Siblings) > 0 && len(b.Bridge.Siblings) > 0 && a.Bridge.Root(a.Hash()) != b.Bridge.Root(b.Hash())

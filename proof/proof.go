@@ -85,3 +85,11 @@ func DoubleSigners(a, b Verified) []Key {
 	}
 	return both
 }
+
+// Epochs returns those that p rests on: its charter's, and its stamp's if it has one.
+func (p *Proof) Epochs() []*SignedEpoch {
+	if p.Stamp == nil {
+		return []*SignedEpoch{&p.Charter.Anchor.Epoch}
+	}
+	return []*SignedEpoch{&p.Charter.Anchor.Epoch, &p.Stamp.Anchor.Epoch}
+}

@@ -13,32 +13,6 @@ var ErrContent = errors.New("bytes do not match the proof")
 // A WriteID stays the same through every attempt at one write.
 type WriteID [16]byte
 
-// A Grant is an owner's permission for another key to write to its collection.
-// Revocation is the voters' business: what was committed stays valid.
-type Grant struct {
-	Writer    Key
-	Signature Signature // by the owner
-}
-
-// NewGrant lets writer write to owner's collection.
-func NewGrant(network Hash, owner Secret, writer Key) *Grant {
-	g := &Grant{Writer: writer}
-	g.Signature = owner.Sign(g.digest(network))
-	return g
-}
-
-func (g *Grant) Code(c *codec.Coder) {
-	g.Writer.Code(c)
-	g.Signature.Code(c)
-}
-
-// IsFrom reports whether owner signed g.
-func (g *Grant) IsFrom(network Hash, owner Key) bool {
-	return owner.Signed(g.digest(network), g.Signature)
-}
-
-func (g *Grant) digest(network Hash) Hash { return Digest("lanternpost/grant", &network, &g.Writer) }
-
 // A Bid is a writer's claim to one revision of a block, under one charter.
 // It is what a proposal and a reservation have in common.
 type Bid struct {
@@ -47,7 +21,7 @@ type Bid struct {
 	Name       string
 	Revision   Revision
 	Charter    Hash
-	Grant      *Grant // nil when the owner writes
+	Grant      *Grant // nil when the collection's own key writes
 }
 
 func (b *Bid) Code(c *codec.Coder) {
@@ -56,7 +30,7 @@ func (b *Bid) Code(c *codec.Coder) {
 	c.String(&b.Name, MaxNameBytes)
 	b.Revision.Code(c)
 	b.Charter.Code(c)
-	codec.Optional(c, &b.Grant)
+	CodeGrant(c, &b.Grant)
 }
 
 // Block returns the id of the block that b is for.
@@ -84,18 +58,54 @@ type Change struct {
 	Parent      Revision
 
 	// KeepFrom, if set, orders holders to prune every older revision.
-	// Only the owner may set it.
+	// Members vote for that only once an earlier order has stood for the collection's retention.
 	KeepFrom Revision
+	// HideBelow, if set, is such an earlier order. Holders keep the older revisions, and readers pass over them.
+	HideBelow Revision
+	// Cancels takes back the block's earlier orders, as far as they have not been carried out. With HideBelow it restates
+	// those that are to stay: that one, and in a tombstone the delete.
+	Cancels bool
+}
+
+// IsOrder reports whether ch needs the right to prune.
+func (ch *Change) IsOrder() bool {
+	return !ch.KeepFrom.IsZero() || !ch.HideBelow.IsZero() || ch.Cancels
+}
+
+// OrdersDelete reports whether ch asks for all older revisions to be erased, unless the block is written again. Other tombstones only repeat one.
+func (ch *Change) OrdersDelete() bool {
+	return ch.Deleted && (!ch.IsOrder() || ch.Cancels && !ch.HideBelow.IsZero())
 }
 
 func (ch *Change) Code(c *codec.Coder) {
 	c.Fixed(ch.ID[:])
 	codec.Uint(c, &ch.Size)
 	ch.Content.Code(c)
-	c.Bool(&ch.Deleted)
+	hides := ch.codeFlags(c)
 	c.Bool(&ch.Conditional)
 	ch.Parent.Code(c)
 	ch.KeepFrom.Code(c)
+	if hides {
+		ch.HideBelow.Code(c)
+		c.Require(!ch.HideBelow.IsZero(), "an order that names no revision")
+	}
+}
+
+// codeFlags reports whether HideBelow is coded too.
+func (ch *Change) codeFlags(c *codec.Coder) bool {
+	const deleted, hides, cancels = 1, 2, 4
+	var flags uint8
+	for bit, set := range [...]bool{ch.Deleted, !ch.HideBelow.IsZero(), ch.Cancels} {
+		if set {
+			flags |= 1 << bit
+		}
+	}
+	codec.Uint(c, &flags)
+	if c.Decoding() {
+		c.Require(flags <= deleted|hides|cancels, "unknown flags in a change")
+		ch.Deleted, ch.Cancels = flags&deleted != 0, flags&cancels != 0
+	}
+	return flags&hides != 0
 }
 
 // CheckContent reports whether data is the content that ch names.
@@ -134,10 +144,10 @@ func (p *Proposal) checkShape() error {
 		return fmt.Errorf("block of %d bytes, limit %d", p.Size, MaxBlockBytes)
 	case p.Deleted && p.Size > 0:
 		return errors.New("tombstone with content")
-	case !p.Revision.After(p.Parent) || p.KeepFrom.After(p.Revision):
+	case !p.Revision.After(p.Parent) || p.KeepFrom.After(p.Revision) || p.HideBelow.After(p.Revision):
 		return errors.New("proposal refers to a later revision")
-	case !p.KeepFrom.IsZero() && p.Grant != nil:
-		return errors.New("only the owner may prune")
+	case p.IsOrder() && !p.Grant.Allows(MayPrune):
+		return errors.New("only the owner may prune, and those whom it has given that right")
 	}
 	return nil
 }

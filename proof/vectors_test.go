@@ -51,6 +51,7 @@ func TestTheSpecificationsVectorsAreJudgedAsItSays(t *testing.T) {
 	v.addProofs()
 	v.addSuccessions()
 	v.addHorizons()
+	v.addGrants()
 	for _, odd := range prooftest.EdgeCases() { // which another test judges
 		digest := proof.Hash{1}
 		v.Signatures = append(v.Signatures, signatureVector{odd.Name, odd.Key, digest, odd.Sign(digest), odd.Valid})

@@ -3,6 +3,7 @@ package proof
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
@@ -49,6 +50,8 @@ type Verified struct {
 	stamped bool
 	altered bool // it came with a bridge that is known to lead nowhere
 	late    bool // its stamp shows that its term was closed
+
+	unchecked bool
 }
 
 // Proof returns the proof, which must not be changed. It has only those bridges that the verifier has found true.
@@ -70,6 +73,11 @@ func (v Verified) CheckBridges() error {
 	}
 	return nil
 }
+
+// Unchecked reports whether the proof and the verifier are of different councils, and no bridge between them could be checked.
+// Either the proof is [Unanchored] only for want of a bridge, or it has one from a change of stewards that the verifier has not seen.
+// A program that checks files gives that in place of the verdict.
+func (v Verified) Unchecked() bool { return v.unchecked }
 
 // Outranks reports whether v is served in preference to o: the newer revision,
 // and between two sides of a fork the better verdict, then a timely stamp, then the lower hash.
@@ -158,19 +166,51 @@ func (v *Verifier) Verify(p *Proof, now Time) (Verified, error) {
 	vouched := c.charter(&p.Charter, charter)
 	dated := p.Stamp != nil && c.stamp(p, ref.Block)
 	stamped := dated && p.Stamp.InTime(&p.Charter.Charter)
-	if err := c.finish(); err != nil {
+	if err := c.finish(); errors.Is(err, ErrUnknownCouncil) {
+		return Verified{}, &UnknownCouncilError{v, p, err}
+	} else if err != nil {
 		return Verified{}, err
 	}
-	verdict := Unanchored
-	switch {
-	case !vouched:
-	case stamped, !p.Charter.Closes && v.Now(now) < p.Charter.Expires:
-		verdict = Anchored
-	case p.Charter.Closes && p.Stamp == nil:
-		verdict = Undated
+	judge := func(vouched, stamped bool) Verdict {
+		switch {
+		case !vouched:
+		case stamped, !p.Charter.Closes && v.Now(now) < p.Charter.Expires:
+			return Anchored
+		case p.Charter.Closes && p.Stamp == nil:
+			return Undated
+		}
+		return Unanchored
 	}
+	verdict, ifBridged := judge(vouched, stamped), judge(true, p.Stamp != nil && p.Stamp.InTime(&p.Charter.Charter))
+	unchecked := verdict != ifBridged || ifBridged != Unanchored && slices.ContainsFunc(p.Epochs(), c.lineage.isOutrunBy)
 	p, altered := c.lineage.withTrueBridges(p)
-	return Verified{proof: p, ref: ref, verdict: verdict, stamped: vouched && stamped, altered: altered, late: dated && !stamped}, nil
+	return Verified{proof: p, ref: ref, verdict: verdict, stamped: vouched && stamped, altered: altered, late: dated && !stamped, unchecked: unchecked}, nil
+}
+
+// An UnknownCouncilError is what [Verifier.Verify] gives for [ErrUnknownCouncil].
+type UnknownCouncilError struct {
+	verifier *Verifier
+	proof    *Proof
+	error
+}
+
+func (u *UnknownCouncilError) Unwrap() error { return u.error }
+
+// Altered reports whether a known council has signed the epoch under its own number, so that the proof is not merely newer
+// than the verifier. It may check signatures for every council, so it is for files, and not for what strangers send.
+func (u *UnknownCouncilError) Altered() bool {
+	v, p := u.verifier, u.proof
+	known := uint32(len(v.Successions()))
+	return slices.ContainsFunc(p.Epochs(), func(e *SignedEpoch) bool {
+		for mended := *e; e.Council > known && mended.Council > 0; {
+			mended.Council = min(mended.Council-1, known)
+			c := v.begin()
+			if c.epoch(&mended); c.finish() == nil {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // CheckProposal checks that p is well formed and signed by a writer whom the
@@ -211,7 +251,7 @@ type check struct {
 	time    Time           // of the newest epoch in the batch
 	epochs  []*SignedEpoch // those in the batch that someone still trusted vouches for
 	claims  []Hash         // what to remember if the batch passes
-	batch   []signing      // at most 2 + 3*MaxSigners
+	batch   []signing      // at most 1 + MaxGrants + 3*MaxSigners
 }
 
 func (v *Verifier) begin() check { return check{Verifier: v, lineage: v.lineage.Load()} }
@@ -253,9 +293,7 @@ func (c *check) bid(b *Bid, digest Hash, sig *Signature) {
 	c.require(b.Revision.Term > 0 && b.Revision.Seq > 0, "revisions start at 1.1")
 	if c.isNew(Digest("writer", &digest, sig)) {
 		c.signed(b.Writer(), digest, sig)
-		if b.Grant != nil {
-			c.signed(b.Collection, b.Grant.digest(b.Network), &b.Grant.Signature)
-		}
+		c.fail(b.Grant.trace(b.Network, b.Collection, c.signed))
 	}
 }
 

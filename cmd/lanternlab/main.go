@@ -25,9 +25,12 @@ type commands struct {
 	Check    checkCommand    `cmd:"" help:"Check a recorded history against every promise."`
 	Sim      simCommand      `cmd:"" help:"Run the protocol in a seeded simulator, against liars and faults."`
 	Life     lifeCommand     `cmd:"" help:"Live through a week of volunteers' comings and goings, in virtual time with the public timers."`
+	Capacity capacityCommand `cmd:"" help:"Seat a fleet of unequal disks with the ledger, and see how much of them can be used."`
+	Year     yearCommand     `cmd:"" help:"Estimate what a year of churn costs 40,000 peers, with the shipped ledger and copying that takes time."`
 	Bench    benchCommand    `cmd:"" help:"Measure what puts and gets cost on 7 healthy peers, and on etcd."`
 	Host     hostCommand     `cmd:"" help:"Run a machine's nodes for a run with --outside, and resume them after a crash."`
 	Merge    mergeCommand    `cmd:"" help:"Join the shares of a run on many machines into one result."`
+	Time     timeCommand     `cmd:"" help:"Say where the time of a run with --watch went, even if it has not ended."`
 	Forecast forecastCommand `cmd:"" help:"Extrapolate measured costs to 40,000 peers and 150 TB."`
 	Scenario scenarioCommand `cmd:"" help:"List the built-in scenarios, or print one to start your own from."`
 }

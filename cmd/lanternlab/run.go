@@ -22,17 +22,23 @@ import (
 
 type runCommand struct {
 	Scenario string `arg:"" help:"A scenario file, or a built-in name such as smoke; \"lanternlab scenario\" lists them."`
-	Seed     uint64 `default:"1" help:"Decides keys, calls and the victims of faults."`
+	Seed     uint64 `default:"1" help:"Decides keys, calls and the victims of faults, and with a wan the first seats."`
 	// Trace puts the same recorded calls to any network. The gain was not measured. It is off because it needs a file, and a
 	// scenario has its own load. Give it to replay a particular load. No journal entry covers it; docs/lab.md has the format.
 	Trace   string           `placeholder:"CSV" help:"Replay these calls in place of the scenario's load."`
-	Readers scenario.Readers `placeholder:"KIND" help:"Use warm, cold or routeless readers in place of the scenario's."`
+	Readers scenario.Readers `placeholder:"KIND" help:"Use warm, cold, returning or routeless readers in place of the scenario's."`
 	Cores   int              `placeholder:"N" help:"Size the scenario for so many cores a machine (default: this one's)."`
 	Out     string           `placeholder:"DIR" help:"Where to leave the history, the figures and, if the run fails, the logs (default: a new temporary folder)."`
 	Dir     string           `placeholder:"DIR" help:"Where the nodes keep their data (default: a temporary folder, removed at the end)."`
+	// DiskGB leaves room for others on a shared disk. It gains nothing itself, and is off because smaller seats make an easier run.
+	// Give it where the disk is not the lab's alone, as .ci/run does. See journal/yardstick.md.
+	DiskGB float64 `name:"disk-gb" placeholder:"N" help:"Size the seats that a scenario fills so that the run takes at most this much disk (default: three quarters of what is free)."`
 	// Profiles shows where the processors' time goes. Neither its gain nor its cost was measured. It is off because a run is judged
 	// without it. Give it to look into a cost. No journal entry covers it.
 	Profiles string `placeholder:"DIR" type:"path" help:"Write CPU profiles of every process during the load."`
+	// Watch shows when each phase of a run ended, and what the machines did meanwhile. It is off because it counts whatever else
+	// the machine does, and profiles some processes all the time. Give it when the machines are the run's alone. See journal/where-the-time-goes.md.
+	Watch bool `help:"Record the run's phases and the machine's counters in --out, for lanternlab time."`
 	// Untimed lets a run on real packets check correctness on a busy machine, where its delay line is late. It is off because such
 	// a run measures the machine. Give it when the figures are not wanted, as .ci/run does. See journal/yardstick.md.
 	Untimed bool `help:"Judge only correctness: a run whose delay line was late still gives no figures, but does not fail for that."`
@@ -101,16 +107,16 @@ func keepLogs(o run.Options) {
 
 func (c *runCommand) options() (o run.Options, err error) {
 	o = run.Options{
-		Seed: c.Seed, Cores: cmp.Or(c.Cores, runtime.GOMAXPROCS(0)), Dir: c.Dir, Out: c.Out, Profiles: c.Profiles, Untimed: c.Untimed,
+		Seed: c.Seed, Cores: cmp.Or(c.Cores, runtime.GOMAXPROCS(0)), Dir: c.Dir, Out: c.Out, Profiles: c.Profiles, Untimed: c.Untimed, Watch: c.Watch,
 		Fleet: fleet.Fleet{Share: c.Share, Hosts: c.Hosts, FirstPort: c.Port, Callers: c.Callers}, Outside: c.Outside,
-		HistoryBytes: int64(c.HistoryMiB * (1 << 20)), Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		DiskBytes: int64(c.DiskGB * 1e9), HistoryBytes: int64(c.HistoryMiB * (1 << 20)), Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	if c.Start != 0 {
 		o.Start = time.Unix(c.Start, 0)
 	}
 	switch {
-	case o.Cores < 1 || o.HistoryBytes < 0:
-		return o, errors.New("--cores and --history-mib must be positive")
+	case o.Cores < 1 || o.HistoryBytes < 0 || o.DiskBytes < 0:
+		return o, errors.New("--cores, --disk-gb and --history-mib must be positive")
 	case len(c.Outside) > 0 && c.Start == 0:
 		return o, errors.New("--outside needs --start")
 	case len(c.Hosts) > 0 && len(c.Hosts) != c.Share.N || c.Share.N > 1 && (len(c.Hosts) == 0 || c.Start == 0):

@@ -21,7 +21,10 @@ type simCommand struct {
 	// again. They are a second kind of run, since the older ones judge safety far beyond f, and changing those would change what
 	// their seeds mean. One takes about 0.45 s of a core, against 0.2. Run both kinds after a change to the protocol. See
 	// journal/contests.md.
-	Contest bool `help:"Play contests, in which up to f members lie at random all the way and every honest call must succeed."`
+	Contest bool `xor:"kind" help:"Play contests, in which up to f members lie at random all the way and every honest call must succeed."`
+	// Sweeps judges gc, which the other runs never start. It is a kind of its own for the same reason. Run it after a change to orders or to gc.
+	// See journal/freeing-space.md.
+	Sweeps bool `xor:"kind" help:"Play sweeps, in which gc races with writers who add, delete, prune and cancel."`
 }
 
 func (c *simCommand) Run(out *output) error {
@@ -35,6 +38,8 @@ func (c *simCommand) Run(out *output) error {
 	play := sim.Replay
 	if c.Contest {
 		play = sim.Contest
+	} else if c.Sweeps {
+		play = sim.Sweeps
 	}
 	var result sim.Result
 	switch {

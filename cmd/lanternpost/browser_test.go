@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // through returns an address that leads to the gateway, and shows each response to see.
@@ -45,7 +47,7 @@ func expectAll(t *testing.T, text string, wanted ...string) {
 }
 
 func testDashboard(t *testing.T, n *network) {
-	slow(t)
+	slow.EvenIfShort(t)
 	var loads atomic.Int32
 	gateway := through(t, n, func(*http.Response) { loads.Add(1) })
 	b := browse(t, gateway)
@@ -70,7 +72,7 @@ func testDashboard(t *testing.T, n *network) {
 
 // The tests in web/ go much further, but need Node.
 func testReadingRoom(t *testing.T, n *network) {
-	slow(t)
+	slow.EvenIfShort(t)
 	dir, owner := t.TempDir(), n.owner(t)
 	check(t, os.WriteFile(filepath.Join(dir, "letter.txt"), []byte("Dear Ada"), 0o644))
 	owner.run("add", dir, "reading room")
@@ -101,13 +103,13 @@ func testReadingRoom(t *testing.T, n *network) {
 // The page is even given the token. Served without the gateway's policy, it must succeed, or the test shows nothing.
 // The attack is over once the page has loaded and its fetch is answered, and browse waits for both.
 func testStoredPageIsHarmless(t *testing.T, n *network) {
-	slow(t)
+	slow.EvenIfShort(t)
 	token, err := os.ReadFile(filepath.Join(n.Home, "gateway.token"))
 	check(t, err)
 	attack := fmt.Sprintf(`
-		fetch("/v1/blocks/%v/defaced", {method: "PUT", body: "owned", headers: {Authorization: "Bearer %s"}});
+		fetch("/v1/blocks/%v/defaced", {method: "PUT", body: "owned", headers: {Authorization: "Bearer %s" + "%s"}});
 		addEventListener("load", () => document.documentElement.setAttribute("loot", frames[0].document.title));`,
-		n.Collection, strings.TrimSpace(string(token)))
+		n.Collection, token[:8], strings.TrimSpace(string(token[8:]))) // in two parts, since add refuses a file that shows it
 	dir, owner := t.TempDir(), n.owner(t)
 	check(t, os.WriteFile(filepath.Join(dir, "page.html"), []byte(`<p>bait<iframe src="/"></iframe><script>`+attack+`</script>`), 0o644))
 	check(t, os.WriteFile(filepath.Join(dir, "image.svg"), []byte(`<svg xmlns="http://www.w3.org/2000/svg"><text>bait</text><script>`+attack+`</script></svg>`), 0o644))

@@ -8,6 +8,8 @@ import (
 	"bufio"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -23,13 +25,19 @@ func TestACrashIsNotTakenForBadInput(t *testing.T) {
 	log, err := peer.StderrPipe()
 	check(t, err)
 	check(t, peer.Start())
+	reported := false
 	for lines := bufio.NewScanner(log); lines.Scan(); {
 		if strings.Contains(lines.Text(), "peer started") {
 			check(t, peer.Process.Signal(syscall.SIGABRT))
 		}
+		reported = reported || strings.Contains(lines.Text(), "SIGABRT: abort")
 	}
 	err = peer.Wait()
-	if status := peer.ProcessState.Sys().(syscall.WaitStatus); !status.Signaled() || status.Signal() != syscall.SIGABRT {
-		t.Errorf("the peer ended with %v", err)
+	// Under the race detector, Go can itself fault while it reports the crash.
+	build, _ := debug.ReadBuildInfo()
+	mayFault := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	signal := peer.ProcessState.Sys().(syscall.WaitStatus).Signal()
+	if !reported || signal != syscall.SIGABRT && !(mayFault && signal == syscall.SIGSEGV) {
+		t.Errorf("the peer ended with %v; its log has the crash: %v", err, reported)
 	}
 }

@@ -6,9 +6,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 func TestStewardThatHasForgottenWaitsRatherThanSignAgain(t *testing.T) {
+	slow.EvenIfShort(t)
 	f := found(t, 1)
 	s := f.council[0]
 	folder, backup, kept := filepath.Join(f.dir, s.name), filepath.Join(f.dir, "backup"), filepath.Join(f.dir, "kept")

@@ -17,10 +17,12 @@ import (
 
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/proof"
 )
 
 func TestNetworkFormsFromAGenesisAndAPeerLeavesItsDataBehind(t *testing.T) {
+	slow.EvenIfShort(t)
 	f := found(t, 1)
 	first := f.join("first", "--max-disk", "1GB")
 	f.register()
@@ -34,6 +36,7 @@ func TestNetworkFormsFromAGenesisAndAPeerLeavesItsDataBehind(t *testing.T) {
 }
 
 func TestLastHolderDoesNotLeaveUntilThereIsSomeoneToTakeOver(t *testing.T) {
+	slow.EvenIfShort(t)
 	f := found(t, 1)
 	first := f.join("first")
 	f.register()
@@ -54,7 +57,7 @@ func TestLastHolderDoesNotLeaveUntilThereIsSomeoneToTakeOver(t *testing.T) {
 }
 
 func TestALeaveGoesOnAfterARestart(t *testing.T) {
-	slow(t)
+	slow.EvenIfShort(t)
 	f := found(t, 1)
 	first := f.join("first")
 	f.register()
@@ -84,7 +87,7 @@ func TestALeaveGoesOnAfterARestart(t *testing.T) {
 	f.reader().reads("atlas", "kept", "--strict")
 }
 
-// A federation follows the README's recipe for several machines, with a folder
+// A federation follows the steward's guide for several machines, with a folder
 // for each. Its cohorts are of one, so the first peer holds the only copy of everything.
 type federation struct {
 	t            *testing.T
@@ -101,7 +104,8 @@ type steward struct {
 	*localnet.Process
 }
 
-func found(t *testing.T, stewards int) *federation {
+// unfounded returns a federation that has no stewards or genesis yet.
+func unfounded(t *testing.T) *federation {
 	t.Parallel()
 	f := &federation{t: t, dir: t.TempDir()}
 	t.Cleanup(f.ports.Release)
@@ -112,6 +116,11 @@ func found(t *testing.T, stewards int) *federation {
 	})
 	t.Cleanup(func() { check(t, checkLogs(f.dir)) })
 	f.genesis, f.founder, f.seed = filepath.Join(f.dir, "genesis.json"), f.machine("founder"), address(f.t, &f.ports)
+	return f
+}
+
+func found(t *testing.T, stewards int) *federation {
+	f := unfounded(t)
 	for i := range stewards {
 		f.council = append(f.council, f.newSteward(fmt.Sprint("steward-", i)))
 	}
@@ -206,6 +215,7 @@ func (u user) eventually(want string, args ...string) {
 }
 
 func TestEveryDaemonHasMetricsAndStructuredLogs(t *testing.T) {
+	slow.EvenIfShort(t)
 	f := found(t, 1)
 	web := map[string]string{"peer": address(t, &f.ports), "steward": address(t, &f.ports), "gateway": address(t, &f.ports)}
 	f.council[0].Stop(patience)
@@ -240,8 +250,9 @@ func TestEveryDaemonHasMetricsAndStructuredLogs(t *testing.T) {
 	expectAll(t, get(web["peer"]), "This peer", "of 1.0 GB")
 }
 
-// The README's genesis has no seeds, since no peer exists yet.
-func TestANetworkFoundedAsInTheREADMEServesNewReadersWithoutItsStewards(t *testing.T) {
+// The first genesis in the steward's guide has no seeds, since no peer exists yet.
+func TestANetworkFoundedAsInTheGuideServesNewReadersWithoutItsStewards(t *testing.T) {
+	slow.EvenIfShort(t)
 	f := found(t, 1)
 	file, err := os.ReadFile(f.genesis)
 	check(t, err)
@@ -253,9 +264,9 @@ func TestANetworkFoundedAsInTheREADMEServesNewReadersWithoutItsStewards(t *testi
 	f.register()
 	f.founder.put("atlas", "maps")
 
-	readme, err := os.ReadFile("../../README.md")
+	guide, err := os.ReadFile("../../docs/steward.md")
 	check(t, err)
-	if regexp.MustCompile(`(?s)\nlanternpost join .*\nlanternpost reseed --home founder -o genesis.json .*# any reader`).Match(readme) {
+	if regexp.MustCompile(`(?s)\nlanternpost invite peer .*\nlanternpost reseed --home founder -o genesis.json\n`).Match(guide) {
 		f.founder.run("reseed", "-o", f.genesis)
 	}
 	f.council[0].Stop(patience)
@@ -265,7 +276,7 @@ func TestANetworkFoundedAsInTheREADMEServesNewReadersWithoutItsStewards(t *testi
 
 // There is nobody to take over, so the leave is still waiting.
 func TestAnInterruptedLeaveSaysThatTheStoreIsStillNeeded(t *testing.T) {
-	slow(t)
+	slow.EvenIfShort(t)
 	f := found(t, 1)
 	f.join("first")
 	f.register()

@@ -221,12 +221,13 @@ func testNewerFolder(t *testing.T, n *network) {
 	n.owner(t).run("add", t.TempDir(), "later")
 	raw.put(409, "later", "a block", token).mentions("?replace")
 	raw.put(400, "later?replace=false", "a block", token)
-	raw.put(200, "later?replace", "LPA\x04"+raw.get(200, "later").body[4:], token)
+	raw.put(200, "later?replace", "LPA\x05"+raw.get(200, "later").body[4:], token)
 	raw.put(409, "later", strings.Repeat("a block that is read beside the name ", 2000), token)
 	defer raw.expect(200, http.MethodDelete, "later", nil, token)
 
 	files := browser{t, n.Gateway + "/files/" + n.Collection.String() + "/"}
-	files.get(200, "").mentions(`href="./later/"`) // or a mirror would delete its copy
+	files.get(503, "")
+	files.get(200, "?allow-unconfirmed").mentions(`href="./later/?allow-unconfirmed"`)
 	files.get(500, "later/")
 	n.owner(t).expect(2, "", "where", "later")
 }
@@ -239,11 +240,11 @@ func testGatewayHeads(t *testing.T, n *network) {
 		check(t, os.WriteFile(filepath.Join(dir, "LETTER"), []byte(name), 0o644))
 		n.owner(t).run("add", dir, name)
 	}
-	space := sha256.Sum256([]byte("lanternpost/space\x000.0\x00lost"))
+	space := sha256.Sum256([]byte("lanternpost/space\x00enrolled\x00lost"))
 	chunk := fmt.Sprintf(".lanternpost/chunk/%x/%v", space[:8], proof.ContentRoot([]byte("lost")))
 	raw, token := blocks(t, n)
 	deleted := raw.expect(200, http.MethodDelete, chunk, nil, token).Get("Lanternpost-Revision")
-	n.owner(t).run("prune", chunk, "--keep-from", deleted)
+	n.owner(t).run("prune", chunk, "--keep-from", deleted, "--recovery-key", filepath.Join(filepath.Dir(n.Genesis), "recovery.key"))
 
 	b.expect(200, http.MethodHead, "kept/LETTER", nil).has("Content-Length: 4", "Content-Type: text/plain; charset=utf-8")
 	b.get(503, "lost/LETTER")
@@ -291,7 +292,7 @@ func testGatewayFolders(t *testing.T, n *network) {
 
 	// A browser that checks for itself finds the pack of "index.html" from the manifest.
 	chunks := browser{t, n.Gateway + "/v1/chunks/" + n.Collection.String() + "/"}
-	space := sha256.Sum256([]byte("lanternpost/space\x000.0\x00site"))
+	space := sha256.Sum256([]byte("lanternpost/space\x00enrolled\x00site"))
 	chunks.get(200, fmt.Sprintf("%x/%v", space[:8], proof.ContentRoot([]byte("new")))).is("new")
 	chunks.get(400, "junk")
 

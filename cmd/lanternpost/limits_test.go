@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -32,13 +34,15 @@ func (u user) fill(prefix string, blockBytes, most int) (saved int, complaint st
 	return saved, ""
 }
 
-// erase deletes a block and prunes its history.
+// erase deletes a block and erases its history at once, with the recovery key in the home.
 func (u user) erase(name string) {
 	u.Helper()
-	u.run("prune", name, "--keep-from", revisionIn(u.T, u.run("delete", name, "--json")))
+	u.run("delete", name)
+	u.run("erase", name, "--recovery-key", filepath.Join(u.flags[1], "recovery.key"))
 }
 
 func TestPeerKeepsToItsLimitOnDisk(t *testing.T) {
+	slow.EvenIfShort(t)
 	const limit = 20e6
 	f := found(t, 1)
 	first := f.join("first", "--max-disk", "20MB")
@@ -76,7 +80,7 @@ func TestPeerKeepsToItsLimitOnDisk(t *testing.T) {
 
 // A slow machine only sends less, so the bounds here do not depend on speed.
 func TestPeerKeepsToItsLimitOnBandwidthForReadersAndForRepair(t *testing.T) {
-	slow(t)
+	slow.EvenIfShort(t)
 	const limit, blockBytes, blocks = 500_000, 200_000, 30
 	const burst = 2*limit + 2*blockBytes
 	f := found(t, 1)
@@ -129,6 +133,7 @@ func TestPeerKeepsToItsLimitOnBandwidthForReadersAndForRepair(t *testing.T) {
 }
 
 func testQuota(t *testing.T, n *network) {
+	slow.EvenIfShort(t)
 	const quota, blockBytes = 3_000_000, 100_000
 	u := userOf(t, t.TempDir(), "--genesis", n.Genesis)
 	u.run("register", n.owner(t).run("invite", "collection", "--quota", "3MB"))
@@ -154,14 +159,24 @@ func testQuota(t *testing.T, n *network) {
 	t.Logf("%s", complaint)
 	n.owner(t).put("unaffected", "by another's quota")
 
+	// The orders below leave only 36 kB of room, since the prune and its erasure each copy the atlas.
+	// So whatever a slow network has let in besides must go too: the crumbs, and a block for each write that was tried twice.
+	var usage struct{ Bytes int }
+	check(t, json.Unmarshal([]byte(u.run("usage", "--json")), &usage))
+	u.erase("crumb")
+	for i := range min((usage.Bytes-quota/blockBytes*(blockBytes+store.RecordBytes))/blockBytes, 2) { // more would be a wrong count
+		u.erase(fmt.Sprint(4 + i))
+	}
+
 	u.run("prune", "atlas", "--keep-from", final)
+	u.run("erase", "atlas", "--recovery-key", filepath.Join(u.flags[1], "recovery.key"))
 	u.erase("2")
 	u.erase("3")
 	u.eventually("", "put", "more", "founding_test.go")
 }
 
 func testQuotaInOneCohort(t *testing.T, n *network) {
-	slow(t)
+	slow.EvenIfShort(t)
 	home := t.TempDir()
 	u := userOf(t, home, "--genesis", n.Genesis)
 	u.run("register", n.owner(t).run("invite", "collection", "--quota", "96MiB"))

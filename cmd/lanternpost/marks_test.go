@@ -19,6 +19,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/gateway"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -70,7 +71,7 @@ func strand(t *testing.T, n *labtest.Network, name string, data []byte) wire.Cop
 }
 
 func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
-	slow(t)
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n, ctx, tree, dir := labtest.Start(t, localnet.DefaultPlan(4, 1)), t.Context(), t.TempDir(), t.TempDir()
 	owner := n.NewClient()
@@ -132,6 +133,7 @@ func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
 	prints(3, `"unanchored":true`, "get", "letter", "-o", os.DevNull)
 	prints(3, `"unanchored":true`, "restore", "albums/2020", t.TempDir())
 	prints(9, `"fresh":false,"anchored":true,"unconfirmed":true`, "ls")
+	prints(9, `"anchored":false`, "get", "note", "-o", os.DevNull)
 	prints(4, "", "ls", "--blocks", "--prefix", "letter")
 
 	handler := gateway.New(gateway.Config{
@@ -143,6 +145,12 @@ func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
 			w, r := httptest.NewRecorder(), httptest.NewRequest(method, strings.Replace(path, "ID", n.Owner.Key().String(), 1), nil)
 			if method == "PROPFIND" { // a GET with a Depth is taken for rclone
 				r.Header.Set("Depth", "1")
+			} else {
+				plain := httptest.NewRecorder()
+				if handler.ServeHTTP(plain, r); plain.Code != http.StatusServiceUnavailable {
+					t.Errorf("%s gives %d to a caller that allows no caveat", path, plain.Code)
+				}
+				r.URL.RawQuery += "&allow-unconfirmed"
 			}
 			handler.ServeHTTP(w, r)
 			body = w.Body.String()
@@ -155,12 +163,18 @@ func TestEveryAnswerThatRestsOnAnUnanchoredRevisionSaysSo(t *testing.T) {
 	replies(http.StatusNotFound, "GET", "/v1/blocks/ID/letter")
 	replies(http.StatusNotFound, "GET", "/files/ID/albums/2020/page")
 	replies(http.StatusOK, "GET", "/v1/folders/ID")
+	replies(http.StatusOK, "GET", "/v1/names/ID?prefix=letter")
 	replies(http.StatusServiceUnavailable, "PROPFIND", "/files/ID/")
 	replies(http.StatusServiceUnavailable, "PROPFIND", "/files/ID/albums/2020/")
 	if page := replies(http.StatusOK, "GET", "/files/ID/"); !strings.Contains(page, "unanchored") {
 		t.Errorf("the list of folders has no notice: %s", page)
 	}
 
+	n.Eventually("the deleted folder is added again, which leaves only the list in doubt", func() bool {
+		_, err := archive.New(owner, 0).Add(ctx, tree, "albums/2020", archive.AddOptions{})
+		list, unlisted := archive.New(owner, 0).List(ctx, false)
+		return err == nil && unlisted == nil && list.Caveat() == client.Caveat{}
+	})
 	publish(lateList)
 	n.Eventually("an unanchored list of folders is marked", func() bool {
 		list, err := archive.New(owner, 0).List(ctx, false)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // carry has three of the four stewards run a command, and checks that it takes all three.
@@ -16,6 +18,7 @@ func (f *federation) carry(args ...string) {
 }
 
 func TestStewardsEvictAndPardonAPeerAndItHoldsSeatsAgain(t *testing.T) {
+	slow.EvenIfShort(t)
 	f := found(t, 4)
 	f.join("first")
 	f.register()
@@ -48,6 +51,7 @@ func TestStewardsEvictAndPardonAPeerAndItHoldsSeatsAgain(t *testing.T) {
 }
 
 func TestInvitersAndInvitationsCanBeRevoked(t *testing.T) {
+	slow.EvenIfShort(t)
 	f := found(t, 4)
 	f.join("first")
 	f.register()

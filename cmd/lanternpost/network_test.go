@@ -35,14 +35,6 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"lanternpost": main})
 }
 
-// slow skips a test that would take "go test ./..." past ten minutes on two cores. CI runs them all.
-// Package internal/base/slow says more of SLOW_TESTS.
-func slow(t *testing.T) {
-	if os.Getenv("SLOW_TESTS") == "" {
-		t.Skip("set SLOW_TESTS=1 to run it, as .ci/run does")
-	}
-}
-
 // TestWithTheDefaults shares one network between the tests that do it no harm.
 func TestWithTheDefaults(t *testing.T) {
 	t.Setenv("HOME", t.TempDir())
@@ -57,6 +49,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"gateway refuses bad requests":               testGatewayRefusals,
 		"gateway serves folders in a sandbox":        testGatewayFolders,
 		"gateway answers a HEAD from the index":      testGatewayHeads,
+		"gateway lists blocks":                       testGatewayNames,
 		"gateway claims only a known charset":        testGatewayCharsets,
 		"gateway refuses an encoded write":           testGatewayEncodedWrite,
 		"gateway keeps to RFC 9110":                  testGatewayRangesAndListConditions,
@@ -175,7 +168,7 @@ func (n *network) stranger(t *testing.T) user {
 
 // command accepts an answer with a caveat, since these tests read while nodes restart. Those in e2e/outside judge caveats.
 func (u user) command(args ...string) *exec.Cmd {
-	if slices.Contains([]string{"get", "restore", "log", "ls"}, args[0]) {
+	if slices.Contains([]string{"get", "restore", "log", "ls", "receipt"}, args[0]) {
 		args = append(slices.Clone(args), "--allow-unconfirmed")
 	}
 	return exec.Command("lanternpost", append(append([]string{}, u.flags...), args...)...)

@@ -12,14 +12,17 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/proof"
 )
 
 // testScripts runs testdata/*.txtar as the user who started the network.
 func testScripts(t *testing.T, n *network) {
+	slow.EvenIfShort(t)
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
@@ -30,9 +33,21 @@ func testScripts(t *testing.T, n *network) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "keep": keep, "noise": noise, "tamper": tamper,
+			"await": await, "exits": exits, "keep": keep, "noise": noise, "tamper": tamper,
 		},
 	})
+}
+
+// await PATTERN ARG... runs lanternpost until its output matches.
+func await(ts *testscript.TestScript, _ bool, args []string) {
+	for start := time.Now(); ; time.Sleep(time.Second / 4) {
+		ts.Check(ts.Exec("lanternpost", args[1:]...))
+		if regexp.MustCompile(args[0]).MatchString(ts.ReadFile("stdout")) {
+			return
+		} else if time.Since(start) > time.Minute {
+			ts.Fatalf("nothing has matched %s in a minute", args[0])
+		}
+	}
 }
 
 // exits CODE ARG... runs lanternpost, and insists on a failure that says why.
@@ -85,14 +100,20 @@ func tamper(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(os.WriteFile(ts.MkAbs(args[2]), file, 0o644))
 }
 
-// testPrintedCommands runs what up suggests, and the README's blocks that are marked as tested.
+const testedBlock = "(?s)<!-- tested -->\n```sh\n(.*?)\n```"
+
+// testPrintedCommands runs what up suggests, and the documents' blocks that are marked as tested.
+// The guides for volunteers and stewards need other networks, and have their own tests.
 func testPrintedCommands(t *testing.T, n *network) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip(err)
 	}
 	for path, pattern := range map[string]string{
-		n.logPath():       `(?s)try:\n\n(.*?)\n\n`,
-		"../../README.md": "(?s)<!-- tested -->\n```sh\n(.*?)```",
+		n.logPath():               `(?s)try:\n\n(.*?)\n\n`,
+		"../../README.md":         testedBlock,
+		"../../docs/archivist.md": testedBlock,
+		"../../docs/blocks.md":    testedBlock,
+		"../../docs/gateway.md":   testedBlock,
 	} {
 		text, err := os.ReadFile(path)
 		check(t, err)

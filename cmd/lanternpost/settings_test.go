@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
 func TestAPeerRemembersItsFlags(t *testing.T) {
@@ -42,5 +45,20 @@ func TestAPeerRemembersItsFlags(t *testing.T) {
 	}
 	if kept, err := os.ReadFile(filepath.Join(dir, "peer", "reach.json")); string(kept) != `{"listen":["127.0.0.2:0"],"no_port_mapping":true}`+"\n" {
 		t.Errorf("it has kept %s, %v", kept, err)
+	}
+	start("--log-level", "debug")
+	start()
+	if kept, err := home.PeerReach(filepath.Join(dir, "peer")); kept.LogLevel != slog.LevelDebug {
+		t.Errorf("it has kept the level %v, %v", kept.LogLevel, err)
+	}
+	start("--max-disk", "80GB")
+	for _, name := range []string{"reach.json", "limits.json"} {
+		check(t, os.WriteFile(filepath.Join(dir, "peer", name), []byte("z"), 0o644))
+		if log := start(); !strings.Contains(log, "127.0.0.2/tcp/") || !strings.Contains(log, "max_disk=\"75 GiB") || !strings.Contains(log, "was damaged: "+name) {
+			t.Errorf("with %s damaged:\n%s", name, log)
+		}
+		if log := start(); strings.Contains(log, "damaged") {
+			t.Errorf("%s was not put right:\n%s", name, log)
+		}
 	}
 }

@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
 func TestProofsStayAnchoredAfterEveryStewardIsReplacedAndTheRetiredCannotForge(t *testing.T) {
-	slow(t)
+	slow.EvenIfShort(t)
 	if testing.Short() {
 		t.Skip("changes the council five times")
 	}
@@ -60,9 +61,16 @@ func TestProofsStayAnchoredAfterEveryStewardIsReplacedAndTheRetiredCannotForge(t
 	outsider := userOf(t, t.TempDir(), "--genesis", f.genesis)
 	expectAll(t, f.founder.run("verify", late, "--json"), `"anchored"`)
 	expectAll(t, outsider.run("verify", early, "--json"), `"anchored"`)
-	expectAll(t, f.founder.run("verify", early, "--json"), `"unanchored"`) // valid still, but it left before it had bridges
+	expectAll(t, f.founder.expect(9, "", "verify", early, "--json"), `"unchecked"`) // valid still, but it left before it had bridges
+	f.founder.eventually(`"anchored"`, "verify", early, "--json", "--refresh")
 
-	expectAll(t, outsider.run("verify", late, "--json"), `"anchored"`)
+	expectAll(t, outsider.expect(9, "", "verify", late, "--json"), `"unchecked"`) // its bridges are from a change that this genesis lacks
+	recent := filepath.Join(f.dir, "recent.proof")
+	f.founder.eventually("new", "get", "diary", "--proof", recent)
+	expectAll(t, outsider.expect(4, "", "verify", recent, "--json", "--allow-unconfirmed"), `"unchecked"`)
+	for _, file := range []string{early, late, recent} {
+		reader.eventually(`"compared":false`, "verify", file, "--json", "--refresh")
+	}
 	rotten := readProof(t, late)
 	rotten.Charter.Anchor.Epoch.Bridge.Siblings[0][0] ^= 1
 	altered, err := rotten.MarshalBinary()
@@ -70,15 +78,14 @@ func TestProofsStayAnchoredAfterEveryStewardIsReplacedAndTheRetiredCannotForge(t
 	outsider.expect(7, string(altered), "verify", "-") // its two bridges do not meet
 
 	forged := f.forge(founders, readProof(t, late))
-	if verdict := outsider.run("verify", forged, "--json"); strings.Contains(verdict, "unanchored") {
-		t.Fatalf("the forgery should be good enough for one who has not seen the change: %s", verdict)
-	}
-	f.founder.expect(7, "", "verify", forged) // its bridge is another epoch's
+	expectAll(t, outsider.expect(9, "", "verify", forged, "--json"), `"unchecked"`) // good enough, but for its bridge
+	f.founder.expect(7, "", "verify", forged)                                       // its bridge is another epoch's
 	bare := readProof(t, forged)
 	bare.Charter.Anchor.Epoch.Bridge = proof.Path{}
 	file, err := bare.MarshalBinary()
 	check(t, err)
-	expectAll(t, f.founder.expect(0, string(file), "verify", "-", "--json"), `"unanchored"`)
+	expectAll(t, f.founder.expect(9, string(file), "verify", "-", "--json"), `"unchecked"`)
+	expectAll(t, f.founder.expect(9, string(file), "verify", "-", "--json", "--refresh"), `"unanchored"`)
 }
 
 // admit has the council vote for those who stay and a newcomer, as the operator's guide says.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -20,6 +22,7 @@ import (
 // These tests each run a network of their own, and so take turns.
 
 func TestSavedBlocksSurviveAStopAndAKillOfEveryProcess(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := ownNetwork(t)
 	founded := n.Manifest
 	const blocks = 8 // enough to fall in several cohorts
@@ -63,6 +66,7 @@ func TestSavedBlocksSurviveAStopAndAKillOfEveryProcess(t *testing.T) {
 }
 
 func TestFloorsOutliveTheClientAndBeatAWholeNetworkRolledBack(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := ownNetwork(t, "--peers", "4", "--stewards", "1")
 	n.owner(t).put("atlas", "draft")
 	check(t, n.stop())
@@ -85,6 +89,7 @@ func TestFloorsOutliveTheClientAndBeatAWholeNetworkRolledBack(t *testing.T) {
 }
 
 func TestANodesArgvStartsItAgain(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := ownNetwork(t, "--peers", "3", "--stewards", "1") // so every peer must sign
 	n.owner(t).put("atlas", "draft")
 	peer := n.Nodes[len(n.Nodes)-1]
@@ -107,6 +112,7 @@ func TestANodesArgvStartsItAgain(t *testing.T) {
 }
 
 func TestOldProofsHoldAfterAStewardIsAdded(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := ownNetwork(t, "--peers", "4", "--stewards", "1")
 	owner, old := n.owner(t), filepath.Join(t.TempDir(), "old.proof")
 	owner.expect(0, "draft", "put", "atlas", "-", "--proof", old)
@@ -147,6 +153,32 @@ func TestUpResumesThoughAStewardHasLostItsFolder(t *testing.T) {
 	n.resume(t)
 	n.stranger(t).reads("deed", "before", "--strict")
 	n.owner(t).put("deed", "after")
+}
+
+// The council that is voted in is the founders again, but their addresses are then signed.
+func TestUpResumesThoughAPortIsTakenAfterAChangeOfCouncil(t *testing.T) {
+	slow.Test(t)
+	for _, port := range []string{"--listen", "--consensus"} {
+		t.Run(port, func(t *testing.T) {
+			n := ownNetwork(t, "--peers", "4")
+			flag := func(seat int, name string) string {
+				return n.Nodes[seat].Argv[slices.Index(n.Nodes[seat].Argv, name)+1]
+			}
+			nomination := []string{"nominate"}
+			for _, seat := range []int{3, 2, 1, 0} {
+				nomination = append(nomination, "--steward", fmt.Sprintf("%v,%s,%s", n.Nodes[seat].ID, flag(seat, "--listen"), flag(seat, "--consensus")))
+			}
+			for _, voter := range n.Nodes[:3] {
+				userOf(t, voter.Dir).run(nomination...)
+			}
+			check(t, n.stop())
+			squatter, err := net.Listen("tcp", flag(1, port))
+			check(t, err)
+			defer squatter.Close()
+			n.resume(t)
+			n.owner(t).put("deed", "after")
+		})
+	}
 }
 
 // spoil keeps a steward from starting, though its key and ledger are whole. It returns what mends that.

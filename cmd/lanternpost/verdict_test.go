@@ -15,9 +15,11 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 func TestVerdictAndErrorsTellTheTruthAsNodesDie(t *testing.T) {
+	slow.EvenIfShort(t)
 	if testing.Short() {
 		t.Skip("waits for leases and repair")
 	}

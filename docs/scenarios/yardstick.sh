@@ -1,18 +1,18 @@
 #!/usr/bin/env bash
 # Runs the scenarios by which performance is judged, and prints a line of figures for each.
 #
-#     sudo docs/scenarios/yardstick.sh SEED [routeless] [cold] [everyday] [stress]
+#     sudo docs/scenarios/yardstick.sh SEED [routeless] [returning] [cold] [everyday] [stress]
 #
-# routeless and cold are the three networks with such readers; everyday is town on an ordinary day; stress is the six scenarios below.
+# routeless, returning and cold are the three networks with such readers; everyday is town on an ordinary day; stress is the six scenarios below.
 # The default is all of them. Runs go one at a time, each in a network namespace of its own.
 # It needs Linux, root, Go, jq and an idle machine with 32 cores. Each of the three networks takes up to five minutes.
 # A run whose delay line was late is void, and has no figures.
 # Each run's output is left in $OUT, or else in a new temporary folder.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-seed=${1:?usage: yardstick.sh SEED [routeless] [cold] [everyday] [stress]}
+seed=${1:?usage: yardstick.sh SEED [routeless] [returning] [cold] [everyday] [stress]}
 shift
-[ $# -gt 0 ] || set -- routeless cold everyday stress
+[ $# -gt 0 ] || set -- routeless returning cold everyday stress
 out=${OUT:-$(mktemp -d)}
 mkdir -p "$out"
 export seed out
@@ -42,7 +42,7 @@ burst_trace() {
 names=()
 for group; do
 	case $group in
-	routeless | cold)
+	routeless | returning | cold)
 		names+=({town,home,world}-"$group")
 		for network in town home world; do play "$network-$group" "$network" --cores 32 --readers "$group"; done
 		;;
@@ -81,7 +81,9 @@ for name in "${names[@]}"; do
 			"damaged \(.damaged_reads.p99_ms | ms)", "worst \(.worst_window.p99_ms | ms)", "repair \(.repair.seconds | round)s", "left \(.repair.left)",
 			"line \(.wan_lateness | calls)"
 		] else ["by10s \([.windows[].p99_ms | ms | tostring] | join(","))"] end
-		+ ["unconfirmed \(100 * .unconfirmed_share | tenths)%", "cpu \(.cpu_ms_per_op | tenths)ms", "pss \(.peer_pss_max_mib | round)", "took \($took)s"]
+		+ ["unconfirmed \(100 * .unconfirmed_share | tenths)%"]
+		+ if .three_dead.reads.count > 0 then ["(\(100 * .other_cohorts.unconfirmed_share | tenths)% and \(.other_cohorts.writes.misses) missed writes outside cohorts with three dead)"] else [] end
+		+ ["cpu \(.cpu_ms_per_op | tenths)ms", "pss \(.peer_pss_max_mib | round)", "took \($took)s"]
 		end
 		+ if .violations > 0 or .failures != [] then ["FAILED: \(.violations) violations \([.check.promises[] | select(.violated > 0) | .promise]); \(.failures[0] // "" | .[:80])"] else [] end
 		| join(" ")' "$out/$name.json"

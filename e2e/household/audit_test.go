@@ -17,9 +17,7 @@ import (
 
 // Every peer has an address of its own here, so the liar knows its neighbours and the steward whatever they call themselves.
 func TestAMemberThatServesOnlyTheAddressesItKnowsIsReported(t *testing.T) {
-	if !*wanted {
-		t.Skip("give -household to run it")
-	}
+	needsNamespace(t)
 	plan := localnet.DefaultPlan(28, 1) // four cohorts, so that most peers are not its neighbours
 	plan.SeatsPerPeer = 1
 	n := labtest.StartOn(t, plan, &testbed.WAN{RoundTrips: [][]time.Duration{{*roundTrip}}, Mbit: []float64{lineMbit}})

@@ -48,10 +48,14 @@ const (
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-func TestRepairLeavesTheLineFitToUse(t *testing.T) {
+func needsNamespace(t *testing.T) {
 	if !*wanted {
 		t.Skip("give -household to run it")
 	}
+}
+
+func TestRepairLeavesTheLineFitToUse(t *testing.T) {
+	needsNamespace(t)
 	plan := localnet.DefaultPlan(7, 1)
 	plan.SeatsPerPeer = 1
 	plan.Timing.Audit = proof.PublicTiming().Audit

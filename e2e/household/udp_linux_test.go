@@ -19,14 +19,11 @@ import (
 // The round trip is short, so that the times are those of waiting for UDP and not of handshakes. Each
 // is the best of three, since a busy machine only adds to them. Every answer must be confirmed.
 func TestWhereUDPIsDroppedOnlyTheFirstCallWaitsForIt(t *testing.T) {
-	if !*wanted {
-		t.Skip("give -household to run it")
-	}
+	needsNamespace(t)
 	const first, later = time.Second, 240 * time.Millisecond // the second is less than any wait for a datagram
-	program := filepath.Join(t.TempDir(), "lanternpost")
-	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/lanternpost").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	// The best of three hides a call that only sometimes tries no stream. That one waits for its datagrams to time out, after 5 s.
+	const worst = 4 * time.Second
+	program := buildProgram(t)
 	n := labtest.StartOn(t, localnet.DefaultPlan(14, 1), &testbed.WAN{RoundTrips: [][]time.Duration{{2 * time.Millisecond}}, Mbit: []float64{50}})
 	names := []string{"atlas", "ledger", "letters", "map"}
 	for _, name := range names {
@@ -97,6 +94,9 @@ func TestWhereUDPIsDroppedOnlyTheFirstCallWaitsForIt(t *testing.T) {
 		}
 		if t.Logf("%s took %v at first, and at most %v later; with UDP, %v", kind, firsts, laters, usual); slices.Min(firsts) > first || slices.Min(laters) > usual+later {
 			t.Errorf("%s may take %v at first, and %v later", kind, first, usual+later)
+		}
+		if slices.Max(firsts) > worst {
+			t.Errorf("%s must never take over %v", kind, worst)
 		}
 	}
 

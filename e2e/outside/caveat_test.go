@@ -18,7 +18,7 @@ func TestAnAnswerWithACaveatIsDeliveredButIsNoSuccess(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(dir, "deed"), []byte("land"), 0o644))
 	saved := owner.put("letter", "fair copy")
 	owner.exits(done, "add", dir, "deeds")
-	for _, name := range []string{"letter", "deeds", ".lanternpost/folders"} {
+	for _, name := range []string{"letter", "deeds", n.label("deeds")} {
 		n.whole(name)
 	}
 	reads := map[string][]string{

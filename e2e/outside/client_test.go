@@ -30,7 +30,7 @@ const callTimeout = "3s"
 
 func digest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data))[:16] }
 
-var deletedAt = regexp.MustCompile(`deleted at revision (\d+\.\d+)`)
+var deletedAt = regexp.MustCompile(`deleted (?:at|before) revision (\d+\.\d+)`)
 
 // noteTombstone turns "absent, because deleted" into a sighting of that revision.
 func noteTombstone(c *call) {
@@ -44,7 +44,7 @@ func (n *network) verify(c *call, scratch string, proof, data []byte) {
 	file := filepath.Join(scratch, "verified")
 	os.WriteFile(file, data, 0o644)
 	var v struct{ Verdict, Revision, Name, Collection string }
-	r := lanternpost(scratch, proof, "verify", "--json", "--genesis", n.Genesis, "-", file)
+	r := lanternpost(scratch, proof, "verify", "--json", "--allow-unconfirmed", "--genesis", n.Genesis, "-", file)
 	if r.decode(&v) != nil || !slices.Contains([]string{"anchored", "undated", "unanchored"}, v.Verdict) || v.Revision != c.Revision.String() || v.Name != c.Block || v.Collection != n.Collection {
 		c.BadProof = r.String()
 	}
@@ -203,7 +203,15 @@ func (n *network) authorization() string {
 	return "Authorization: Bearer " + strings.TrimSpace(string(token))
 }
 
+// request is for a caller that heeds the headers, and so allows caveats.
 func (n *network) request(method, path string, body []byte, headers ...string) response {
+	if method == "GET" || method == "HEAD" {
+		path += map[bool]string{false: "?", true: "&"}[strings.Contains(path, "?")] + "allow-unconfirmed"
+	}
+	return n.plainRequest(method, path, body, headers...)
+}
+
+func (n *network) plainRequest(method, path string, body []byte, headers ...string) response {
 	request, err := http.NewRequest(method, n.Gateway+path, bytes.NewReader(body))
 	if err != nil {
 		return response{body: []byte(err.Error())}

@@ -104,6 +104,16 @@ func TestClocksThatStepCostOnlyTime(t *testing.T) {
 		n.awaitVerdict(ok, "")
 	}
 	l.finish(0)
+
+	// The stewards' clocks have been an hour ahead.
+	home, _ := n.newHome()
+	late, register := script{t, n, home}, []string{"register", strings.TrimSpace(n.asOwner("invite", "collection", "--quota", "1MB", "--expires", "30m"))}
+	if r := late.exits(badInput, register...); !strings.Contains(r.stderr, "accept-clocks") {
+		t.Errorf("the refusal names no remedy: %v", r)
+	}
+	n.vote(func() {}, "accept-clocks")
+	late.exits(done, register...)
+
 	for _, f := range n.findings() {
 		if f.Kind != "incomplete-handover" && f.Kind != "omission" {
 			t.Errorf("the clocks led to %+v", f)

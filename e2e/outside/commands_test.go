@@ -39,7 +39,7 @@ func TestAddDoesNotSayRefusedOfAFolderThatItHasSaved(t *testing.T) {
 	n := startNetwork(t, 12)
 	dir := t.TempDir()
 	must(t, lanternpost(n.Home, nil, "add", dir, "first", "--json").decode(new(any)))
-	listers := n.whole(".lanternpost/folders")
+	listers := n.whole(n.label("first"))
 	var name string
 	var stalled []*node
 	for i := 0; len(stalled) < 3; i++ {
@@ -63,7 +63,7 @@ func TestEveryAnswerAboutAFolderWithAGapSaysSoInItsJSON(t *testing.T) {
 	peers, dir := n.withRole("peer"), t.TempDir()
 	must(t, lanternpost(n.Home, nil, "add", dir, "album", "--json").decode(new(any)))
 	n.whole("album")
-	n.whole(".lanternpost/folders")
+	n.whole(n.label("album"))
 	earlyDisks := n.backUp(peers[:3]...)
 	must(t, os.WriteFile(dir+"/deed", []byte("x"), 0o644))
 	must(t, lanternpost(n.Home, nil, "add", dir, "album", "--json").decode(new(any)))
@@ -150,7 +150,7 @@ func TestAListThatTheCohortCannotConfirmSaysSo(t *testing.T) {
 	owner, peers, dir := script{t, n, n.Home}, n.withRole("peer"), t.TempDir()
 	owner.exits(done, "add", dir, "letters")
 	n.whole("letters")
-	n.whole(".lanternpost/folders")
+	n.whole(n.label("letters"))
 	n.kill(peers[:2]...)
 	eventually(t, "the other five save more", func() error { return lanternpost(n.Home, nil, "add", dir, "maps", "--json").decode(new(any)) })
 	owner.exits(done, "add", dir, "letters", "--title", "Letters")

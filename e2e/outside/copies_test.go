@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -56,24 +55,11 @@ func (n *network) wantAmbiguous(t *testing.T, path string, files texts) {
 	}
 }
 
-// listingsApart has wget save its listings under a name that readStored leaves out.
-const listingsApart = "--default-page=.listing.html"
-
-func readStored(t *testing.T, dir string) texts {
-	files := readTexts(t, dir)
-	maps.DeleteFunc(files, func(name, _ string) bool { return filepath.Base(name) == ".listing.html" })
-	return files
-}
-
 func runCopier(argv ...string) error {
 	if output, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", argv[0], err, output)
 	}
 	return nil
-}
-
-func wgetCommand(address, dir, mode string) []string {
-	return []string{"wget", mode, "-np", "-nH", "--cut-dirs=3", "-P", dir, address + "/"}
 }
 
 // behind returns the address of the collection's files behind a proxy.
@@ -123,14 +109,12 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 		n.addTree(t, texts{"disk": "AAAA"}.write(t), "cached")
 		address, broken := n.breakingOnce(t, "cached", texts{"disk": "BBBB"}, asACache, func(body string) bool { return body == "AAAA" })
 		dir := t.TempDir()
-		err := runCopier(wgetCommand(address, dir, "-r")...)
-		if got := readTexts(t, dir)["disk"]; !broken.Load() || err == nil && got != "AAAA" && got != "BBBB" {
+		err := runCopier("wget", "-P", dir, address+"/disk")
+		if got := readTexts(t, dir)["disk"]; !broken.Load() || err != nil || got != "AAAA" {
 			t.Errorf("wget ends with %v, and the copy has %q; the download broke: %v", err, got, broken.Load())
 		}
 	})
-	t.Run("a listing breaks", func(t *testing.T) { listingBreaks(t, n, "rows", true, asItIs) })
-	t.Run("a rejected listing breaks", func(t *testing.T) { listingBreaks(t, n, "same-rows", false, asItIs, "--reject", "index.html*") })
-	t.Run("a listing breaks behind a cache", func(t *testing.T) { listingBreaks(t, n, "cached-rows", true, asACache) })
+	t.Run("a folder changes under wget", func(t *testing.T) { folderChangesInABrokenDownload(t, n) })
 	t.Run("a change is undone", func(t *testing.T) { changeIsUndone(t, n) })
 	t.Run("two folders have a subfolder", func(t *testing.T) { subfolderIsInTwoFolders(t, n) })
 	t.Run("wget continues a path that was taken over", func(t *testing.T) {
@@ -142,33 +126,12 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 			t.Errorf("wget ends with %v, and the copy has %q", err, got)
 		}
 	})
-	t.Run("wget keeps the stored names", func(t *testing.T) {
-		files := texts{"a.txt": "a", "a b/index.html": `<a href="../a.txt">a</a>`}
-		n.addTree(t, files.write(t), "names")
-		for _, flag := range []string{"--trust-server-names", "--content-disposition"} {
-			dir := t.TempDir()
-			must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"names", dir, "-r"), flag)...))
-			got := readTexts(t, dir)
-			if delete(got, "index.html"); !maps.Equal(got, files) {
-				t.Errorf("with %s the copy has %.40q", flag, got)
-			}
-		}
-	})
-	t.Run("names have percent signs", func(t *testing.T) { namesHavePercentSigns(t, n) })
-	t.Run("a page names a folder as its feed", func(t *testing.T) { pageNamesAFolderAsItsFeed(t, n) })
-	t.Run("wget converts links", func(t *testing.T) {
-		n.addTree(t, texts{"a.html": `<a href="a%20b/index.html">b</a><a href="c/">c</a>`, "a b/index.html": "b", "c/index.html": "c"}.write(t), "linked")
-		dir := t.TempDir()
-		must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"linked", dir, "-r"), "-k")...))
-		if got := readTexts(t, dir)["a.html"]; got == "" || strings.Contains(got, n.Gateway) {
-			t.Errorf("the page holds %q", got)
-		}
-	})
 	t.Run("parts of files", func(t *testing.T) {
 		n.addTree(t, texts{"same": "0123", "changed": "0123"}.write(t), "parts")
 		n.addTree(t, texts{"same": "0123", "changed": "4567", "new": "0123"}.write(t), "parts")
+		revision := n.request("HEAD", n.files()+"parts/same", nil).header.Get("Lanternpost-Revision")
 		for _, who := range []string{"User-Agent: rclone/v1.73.3", "Depth: 0", "User-Agent: Wget/1.21"} {
-			for name, want := range map[string]int{"same": 206, "new": 206, "changed": 412} {
+			for name, want := range map[string]int{"same": 412, "new": 412, "changed": 412, "changed?revision=" + revision: 206} {
 				if r := n.request("GET", n.files()+"parts/"+name, nil, who, "Range: bytes=0-1"); r.status != want {
 					t.Errorf("a part of %s with %q: %v, want %d", name, who, r, want)
 				}
@@ -194,61 +157,9 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 		_, err := os.Stat(filepath.Join(dir, "incoming"))
 		must(t, err)
 	})
-	t.Run("stored index pages", func(t *testing.T) {
-		n.addTree(t, linkedSite.write(t), "site")
-		renaming := strings.Replace(n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
-			r.URL.Path = strings.NewReplacer("//", "/", "/our/archive/", n.files()).Replace(r.URL.Path)
-			gateway.ServeHTTP(w, r)
-		}), n.files(), "/our/archive/", 1)
-		locked := strings.Replace(n.behind(t, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
-			if _, _, ok := r.BasicAuth(); ok {
-				gateway.ServeHTTP(w, r)
-			} else {
-				w.Header().Set("WWW-Authenticate", `Basic realm="site"`)
-				w.WriteHeader(http.StatusUnauthorized)
-			}
-		}), "//", "//ann:pw@", 1)
-		for _, address := range []string{n.Gateway + n.files(), renaming, locked} {
-			for _, flag := range []string{"-r", "-N", "-nc", "--no-cookies"} {
-				dir := t.TempDir()
-				for run := range 2 {
-					must(t, runCopier(append(wgetCommand(address+"site", dir, "-r"), flag, listingsApart)...))
-					if got := readStored(t, dir); !maps.Equal(got, linkedSite) {
-						t.Errorf("run %d of wget %s from %s gives %.60q", run, flag, address, got)
-					}
-				}
-			}
-		}
-	})
-	t.Run("wget reads its own copy of an index page", func(t *testing.T) {
-		site := texts{"posts/one/index.html": `<a href="../../z.txt">z</a>`, "z.txt": "z"}
-		n.addTree(t, site.write(t), "kept")
-		for _, flag := range []string{"-nc", "-N"} {
-			dir := t.TempDir()
-			for range 2 {
-				must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"kept", dir, "-r"), flag, "--no-if-modified-since", listingsApart)...))
-			}
-			got := readTexts(t, dir)
-			maps.DeleteFunc(got, func(name, _ string) bool { return strings.HasSuffix(name, ".listing.html") })
-			if !maps.Equal(got, site) {
-				t.Errorf("with %s the copy has %.60q", flag, got)
-			}
-		}
-	})
 	t.Run("wget saves its cookies", func(t *testing.T) { fetchWithSavedCookies(t, n, 2) })
-	t.Run("wget continues a whole index page", func(t *testing.T) {
-		n.addTree(t, texts{"posts/index.html": "posts"}.write(t), "blog")
-		dir := t.TempDir()
-		for range 2 {
-			must(t, runCopier(append(wgetCommand(n.Gateway+n.files()+"blog", dir, "-r"), "-c", listingsApart)...))
-		}
-		if got := readTexts(t, dir)["posts/index.html"]; got != "posts" {
-			t.Errorf("the page holds %.60q", got)
-		}
-		if r := n.request("GET", n.files()+"blog/posts/index.html", nil, "User-Agent: Wget/1.21", "Range: bytes=2-"); r.status != 412 {
-			t.Errorf("a part of the page: %v, want 412", r)
-		}
-	})
+	t.Run("wget is refused a tree", func(t *testing.T) { wgetIsSentToTheTarFile(t, n) })
+	t.Run("a revision comes as one file", func(t *testing.T) { revisionComesAsOneFile(t, n) })
 	t.Run("rclone reads HTML under another name", func(t *testing.T) {
 		files := texts{"a": "a", "b": "b"}
 		dir := files.write(t)
@@ -269,13 +180,13 @@ func TestACopyHoldsOnlyWhatWasSaved(t *testing.T) {
 
 // The first download breaks half way, after the owner has saved other bytes of the same size.
 func fileChangesInABrokenDownload(t *testing.T, n *network, program string) {
-	const size = 100_000
+	const size = 3 << 20 // in several chunks
 	before, after := texts{"disk": strings.Repeat("A", size)}, texts{"disk": strings.Repeat("B", size)}
 	n.addTree(t, before.write(t), program)
 	dir := t.TempDir()
 	address, broken := n.breakingOnce(t, program, after, asItIs, func(body string) bool { return len(body) == size })
 	err := runCopier(map[string][]string{
-		"wget":                 wgetCommand(address, dir, "-r"),
+		"wget":                 {"wget", "-P", dir, address + "/disk"},
 		"rclone":               append(n.mirrorCommand(address, dir, t.TempDir()), "--retries", "2"),
 		"rclone-without-flags": {"rclone", "sync", "--config", "", "--webdav-url", address, ":webdav:", dir},
 	}[program]...)
@@ -286,7 +197,7 @@ func fileChangesInABrokenDownload(t *testing.T, n *network, program string) {
 
 func TestAMirrorFollowsAChangeWithinOneSecond(t *testing.T) {
 	onlyIfLong(t)
-	if knownbug.Open(t, "archive-427", "the mirror of counter has .*count=1.*, want .*count=2") {
+	if knownbug.Limit(t, "archive-427", "the mirror of counter has .*count=1.*, want .*count=2") {
 		return
 	}
 	n, dir := startNetwork(t, 7), t.TempDir()
@@ -301,7 +212,7 @@ func TestAMirrorFollowsAChangeWithinOneSecond(t *testing.T) {
 
 func TestAMirrorFollowsAFileThatBecomesAFolder(t *testing.T) {
 	onlyIfLong(t)
-	if knownbug.Open(t, "archive-430", "not a directory") {
+	if knownbug.Limit(t, "archive-427", "not a directory") {
 		return
 	}
 	n, dir := startNetwork(t, 7), t.TempDir()
@@ -309,31 +220,6 @@ func TestAMirrorFollowsAFileThatBecomesAFolder(t *testing.T) {
 		files := texts{name: name, "kept": "kept"}
 		n.addTree(t, files.write(t), "kinds")
 		n.wantMirrored(t, "kinds", dir, files)
-	}
-}
-
-// The first listing breaks half way. If the rows move, the owner has removed enough by then for later ones to come before the break.
-func listingBreaks(t *testing.T, n *network, name string, rowsMove bool, passOn func(*http.Request), flags ...string) {
-	files := texts{}
-	for i := range 40 {
-		files[fmt.Sprintf("file-%02d", i)] = "x"
-	}
-	source, dir := files.write(t), t.TempDir()
-	if rowsMove {
-		must(t, os.Symlink(strings.Repeat("t", 250), filepath.Join(source, "a-link")))
-	}
-	n.addTree(t, source, name)
-	address, broken := n.breakingOnce(t, name, files, passOn, func(body string) bool { return strings.Contains(body, "<table>") })
-	argv := append(wgetCommand(address, dir, "-r"), flags...)
-	if runCopier(argv...) != nil {
-		must(t, runCopier(argv...))
-	}
-	got := readTexts(t, dir)
-	maps.DeleteFunc(got, func(name, _ string) bool { return strings.HasPrefix(name, "index.html") })
-	if !broken.Load() {
-		t.Error("no listing broke")
-	} else if !maps.Equal(got, files) {
-		t.Errorf("wget succeeds with %d files of %d", len(got), len(files))
 	}
 }
 
@@ -373,7 +259,7 @@ func subfolderIsInTwoFolders(t *testing.T, n *network) {
 
 func TestWgetContinuesNoOtherVersionBehindACache(t *testing.T) {
 	onlyIfLong(t)
-	if knownbug.Open(t, "archive-600", `wget succeeds, and the copy has "AABB"`) {
+	if knownbug.Limit(t, "archive-600", `wget succeeds, and the copy has "AABB"`) {
 		return
 	}
 	n, dir := startNetwork(t, 7), texts{"disk": "AA"}.write(t)
@@ -386,30 +272,6 @@ func TestWgetContinuesNoOtherVersionBehindACache(t *testing.T) {
 	err := runCopier("wget", "-c", "-P", dir, address+"images/disk")
 	if got := readTexts(t, dir)["disk"]; err == nil && got != "BBBB" {
 		t.Errorf("wget succeeds, and the copy has %q", got)
-	}
-}
-
-func TestWgetSkipsNoFileOfARejectedListingBehindACache(t *testing.T) {
-	onlyIfLong(t)
-	if knownbug.Open(t, "archive-601", `wget succeeds with \d+ files of 40`) {
-		return
-	}
-	listingBreaks(t, startNetwork(t, 7), "rows", false, asACache, "--reject", "index.html*")
-}
-
-// linkedSite has a page that leads wget to an index.html before it has come to that folder's listing.
-var linkedSite = texts{"index.html": `<a href="posts/one/index.html">one</a>`, "posts/one/index.html": `<a href="../../z.txt">z</a><a href="./">here</a>`, "posts/index.html": "posts", "z.txt": "z"}
-
-func TestWgetKeepsAStoredIndexPageWithItsDefaults(t *testing.T) {
-	onlyIfLong(t)
-	if knownbug.Open(t, "archive-425", `the page holds "<!doctype html>`) {
-		return
-	}
-	n, dir := startNetwork(t, 7), t.TempDir()
-	n.addTree(t, linkedSite.write(t), "site")
-	must(t, runCopier(wgetCommand(n.Gateway+n.files()+"site", dir, "-r")...))
-	if got := readTexts(t, dir)["posts/one/index.html"]; got != linkedSite["posts/one/index.html"] {
-		t.Errorf("the page holds %.60q", got)
 	}
 }
 
@@ -460,7 +322,7 @@ func TestWgetWithSavedCookiesContinuesNoOtherVersion(t *testing.T) {
 
 func TestAMirrorWhoseURLIsTheCollectionKeepsToItsFolder(t *testing.T) {
 	onlyIfLong(t)
-	if knownbug.Open(t, "archive-763", "rclone succeeds, and the mirror has .*outer") {
+	if knownbug.Limit(t, "archive-427", "rclone succeeds, and the mirror has .*outer") {
 		return
 	}
 	n, want := startNetwork(t, 7), texts{"a": "inner"}
@@ -474,85 +336,4 @@ func TestAMirrorWhoseURLIsTheCollectionKeepsToItsFolder(t *testing.T) {
 	if got := readTexts(t, dir); err == nil && !maps.Equal(got, want) {
 		t.Errorf("rclone succeeds, and the mirror has %v", got)
 	}
-}
-
-func TestWgetTakesNoOlderListingOfTheSameLengthForTheNewest(t *testing.T) {
-	onlyIfLong(t)
-	if knownbug.Open(t, "archive-764", "wget succeeds without the new file") {
-		return
-	}
-	n, dir := startNetwork(t, 7), t.TempDir()
-	argv := append(wgetCommand(n.Gateway+n.files()+"rows", dir, "-r"), "-c", "--reject", "*.tmp")
-	n.addTree(t, texts{"a.tmp": "x"}.write(t), "rows")
-	must(t, runCopier(argv...))
-	n.addTree(t, texts{"a.txt": "x"}.write(t), "rows")
-	if err := runCopier(argv...); err == nil && readTexts(t, dir)["a.txt"] != "x" {
-		t.Error("wget succeeds without the new file")
-	}
-}
-
-// documentedWget returns the command that the manual gives for a copy of a folder.
-func (n *network) documentedWget(t *testing.T, name, dir string) (argv []string) {
-	manual, err := os.ReadFile("../../docs/operating.md")
-	must(t, err)
-	for _, word := range strings.Fields(regexp.MustCompile(`(?m)^wget -r .*`).FindString(string(manual))) {
-		argv = append(argv, strings.NewReplacer("DIR", dir, "https://GATEWAY/files/COLLECTION/NAME", n.Gateway+n.files()+name).Replace(word))
-	}
-	return append([]string{"env", "LC_ALL=C.UTF-8"}, argv...)
-}
-
-// wantCopied fails the test unless that command succeeds, and copies just these files.
-func (n *network) wantCopied(t *testing.T, name string, files texts) {
-	t.Helper()
-	dir := t.TempDir()
-	n.addTree(t, files.write(t), name)
-	if err := runCopier(n.documentedWget(t, name, dir)...); err != nil {
-		t.Errorf("wget fails on %s: %v", name, err)
-	} else if got := readStored(t, dir); !maps.Equal(got, files) {
-		t.Errorf("wget succeeds on %s, and the copy has %.40q", name, got)
-	}
-}
-
-func pageNamesAFolderAsItsFeed(t *testing.T, n *network) {
-	n.wantCopied(t, "blog", texts{
-		"about.html": `<link rel="alternate" type="application/rss+xml" href="./comments/feed/">`, "comments/feed/index.xml": "<rss/>",
-	})
-}
-
-func TestWgetCopiesASiteHoweverItsPagesLinkToFolders(t *testing.T) {
-	onlyIfLong(t)
-	if knownbug.Open(t, "archive-1011", "(?s)wget succeeds on styled.*wget fails on slashless.*exit status 3") {
-		return
-	}
-	n := startNetwork(t, 7)
-	n.wantCopied(t, "styled", texts{"a.html": `<p style="background: url(b/c/)">`, "b/c/d": "d"})
-	n.wantCopied(t, "slashless", texts{"a.html": `<a href="docs">docs</a>`, "docs/b": "b"})
-}
-
-// wget must fail, and not save a file under another's name.
-func namesHavePercentSigns(t *testing.T, n *network) {
-	dir := t.TempDir()
-	want := texts{"a b": "final", "100%": "c", "d%2Fe": "d", "f%0Ag": "f", "h%20i/j": "j"}
-	files := texts{"a%20b": "draft", "10%cash": "k", "d%2fe": "l"}
-	maps.Copy(files, want)
-	n.addTree(t, files.write(t), "reports")
-	err := runCopier(n.documentedWget(t, "reports", dir)...)
-	if got := readStored(t, dir); err == nil || !strings.Contains(err.Error(), "409") || !maps.Equal(got, want) {
-		t.Errorf("the copy has %q, and wget ends with %v", got, err)
-	}
-	must(t, runCopier("wget", "-O", filepath.Join(dir, "a%20b"), n.Gateway+n.files()+"reports/a%2520b"))
-	if got := readTexts(t, dir)["a%20b"]; got != "draft" {
-		t.Errorf("the file holds %q when it is fetched alone", got)
-	}
-}
-
-func TestWgetCopiesFilesOfAnyName(t *testing.T) {
-	onlyIfLong(t)
-	if knownbug.Open(t, "archive-1013", "(?s)wget succeeds on control.*wget succeeds on long.*wget fails on percent") {
-		return
-	}
-	n := startNetwork(t, 7)
-	n.wantCopied(t, "control", texts{"a\tb": "a"})
-	n.wantCopied(t, "long", texts{strings.Repeat("a", 250): "a"})
-	n.wantCopied(t, "percent", texts{"a%20b": "a"})
 }

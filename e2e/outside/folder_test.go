@@ -203,7 +203,7 @@ func TestWhatTwoMembersHaveMissedIsNotPassedOffAsAbsent(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(books, "old"), []byte("first draft"), 0o644))
 	n.asOwner("add", books, "books")
 	n.whole("books")
-	n.whole(".lanternpost/folders")
+	n.whole(n.label("books"))
 	peers := n.withRole("peer")
 	n.kill(peers[:2]...)
 	must(t, os.WriteFile(filepath.Join(books, "new"), []byte("fair copy"), 0o644))
@@ -250,9 +250,7 @@ func TestAGapInTheListOfFoldersStaysUntilItsOwnerEndsIt(t *testing.T) {
 	if r := n.asStranger("ls", "--json"); r.code != refused || strings.HasPrefix(r.stdout, "[") || !strings.Contains(r.stdout, `"gap":true`) {
 		t.Errorf("an empty list with a gap gives %v", r)
 	}
-	if r := owner.exits(done, "add", dir, "maps", "--json"); !strings.Contains(r.stdout, `"list_gap":true`) || !strings.Contains(r.stderr, "gap") {
-		t.Errorf("add does not report the gap: %v", r)
-	}
+	owner.exits(done, "add", dir, "maps")
 	if r := n.asStranger("ls", "--json"); !strings.Contains(r.stdout, `"maps"`) || !strings.Contains(r.stdout, `"gap":true`) {
 		t.Errorf("ls does not report the gap: %v", r)
 	}

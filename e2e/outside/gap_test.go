@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // A gapAnswer is what a command printed with --json, whatever its exit code.
@@ -19,6 +21,7 @@ type gapAnswer struct {
 
 // Every disk is lost at once. One old disk comes back before the write-off, and another after it.
 func TestALossIsNeverPassedOffAsAbsentOrFresh(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := startNetwork(t, 7)
 	peers, scratch := n.withRole("peer"), t.TempDir()
 	file, folder, output := filepath.Join(scratch, "in", "page"), filepath.Join(scratch, "in"), filepath.Join(scratch, "out")
@@ -55,6 +58,9 @@ func TestALossIsNeverPassedOffAsAbsentOrFresh(t *testing.T) {
 			}
 			return nil
 		})
+		if r := n.plainRequest("GET", path, nil); gap == "true" && (r.status != 503 || r.header.Get("Lanternpost-Gap") != gap) {
+			t.Errorf("a caller that allows no gap gets %v for %s", r, path)
+		}
 	}
 
 	draft := save("letter", "draft", false)
@@ -105,6 +111,12 @@ func TestALossIsNeverPassedOffAsAbsentOrFresh(t *testing.T) {
 	expectHTTP(n.blocks()+"letter", 200, "true")
 	expectHTTP(files, 200, "true")
 	expectHTTP(files+"album/page", 200, "true")
+	cited := "?revision=" + n.request("HEAD", files+"album/", nil).header.Get("Lanternpost-Revision")
+	for _, path := range []string{files, files + "album/", files + "album/" + cited} {
+		if r := n.request("GET", path, nil); !strings.Contains(string(r.body), "There is a gap") {
+			t.Errorf("the listing %s does not mention the gap: %v", path, r)
+		}
+	}
 	expectHTTP(files+"album/other", 404, "true")
 	expectHTTP(files+"annex/page", 404, "true")
 
@@ -133,6 +145,7 @@ func TestALossIsNeverPassedOffAsAbsentOrFresh(t *testing.T) {
 
 // Three members burn. The stewards end the wait for them, and then accept the loss.
 func TestAQuorumOfStewardsWritesOffAGapAndAcknowledgesIt(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := startNetwork(t, 10)
 	owner, file := script{t, n, n.Home}, filepath.Join(t.TempDir(), "letter")
 	must(t, os.WriteFile(file, []byte("final"), 0o644))

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 const mib = 1 << 20
@@ -85,6 +87,7 @@ func (s script) responds(status int, method, path string, body []byte, headers .
 }
 
 func TestTheInterfaceIsAsDocumented(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := startNetwork(t, 7)
 	for _, part := range []struct {
 		name string
@@ -344,6 +347,10 @@ func stopped(s script) {
 	}
 	s.equal(s.answers("fresh", "get", "diary", "-o", s.file("output", nil))["fresh"], false)
 	s.equal(s.responds(200, "GET", n.blocks()+"diary", nil).header.Get("Lanternpost-Fresh"), "false")
+	withheld := n.plainRequest("GET", n.blocks()+"diary", nil)
+	link := "?revision=" + saved + "&allow-unconfirmed"
+	s.equal(fmt.Sprint(withheld.status, " ", withheld.header.Get("Link")), "503 <"+link+`>; rel="alternate"`)
+	s.equal(n.plainRequest("GET", n.blocks()+"diary"+link, nil).status, 200)
 	s.exits(refused, "get", "diary", "--strict", "--timeout", "1s")
 	s.exits(refused, "get", "nothing", "--timeout", "1s")
 	s.exits(refused, "put", "diary", input, "--if-revision", saved, "--timeout", "1s")

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // lanternlab runs the lab, and expects an exit code.
@@ -58,6 +60,7 @@ func TestATraceIsReplayedCallForCall(t *testing.T) {
 }
 
 func TestTheLabsInterfaceIsAsDocumented(t *testing.T) {
+	slow.EvenIfShort(t)
 	dir := begin(t)
 	var figures map[string]any
 	must(t, lanternlab(t, done, "sim", "--seeds", "3", "--seed", "11", "--json").decode(&figures))

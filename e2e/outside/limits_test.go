@@ -93,7 +93,7 @@ func restoreStaysInItsFolder(s script) {
 	must(s.T, os.Symlink(filepath.Join(outside, "new"), filepath.Join(source, "note1")))
 	links := s.answers("revision", "add", source, "trap")["revision"].(string)
 	must(s.T, writeTree(source, "trap", 1))
-	s.exits(done, "add", source, "trap")
+	s.exits(done, "add", source, "trap", "--remove", ".")
 	for _, path := range []string{"", "maps", "maps/north", "page", "note1", "../page", "/page", "maps/link", "maps/link/x"} {
 		target := s.TempDir()
 		s.exits(done, "restore", "trap", target, "--revision", links)

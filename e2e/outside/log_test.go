@@ -50,6 +50,13 @@ func TestALogKeepsItsGapWhenTheBlockIsWrittenAgain(t *testing.T) {
 		}
 		return nil
 	})
+
+	for _, want := range []int{503, 200} {
+		if r := n.request("GET", "/v1/names/"+n.Collection+"?strict", nil); r.status != want {
+			t.Errorf("a strict listing gives %v, want %d", r, want)
+		}
+		owner.exits(done, "accept-gaps")
+	}
 }
 
 // Any stranger can ask for the log of a long history, and be slow to take it.

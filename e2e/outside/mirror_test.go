@@ -169,6 +169,12 @@ func TestMembersWhoAreBehindDoNotMakeRcloneDeleteWhatIsNewer(t *testing.T) {
 	if r := gateway.request("GET", collection+"letters/a.txt", nil, "User-Agent: rclone/v1.60.1"); r.status != http.StatusServiceUnavailable {
 		t.Errorf("rclone gets an unconfirmed file: %v", r)
 	}
+	for _, path := range []string{"letters/a.txt", "letters/?format=tar"} { // nor does wget put an outdated copy over a newer one
+		dir := t.TempDir()
+		if err := runCopier("wget", "-P", dir, gateway.Gateway+collection+path); err == nil || !strings.Contains(err.Error(), "503") || len(readTexts(t, dir)) > 0 {
+			t.Errorf("wget of %s ends with %v, and has %d files", path, err, len(readTexts(t, dir)))
+		}
+	}
 	letters := texts{"a.txt": "a", "b.txt": "b"}
 	for path, mirror := range map[string]texts{collection: files, collection + "letters/": letters} {
 		if err := n.syncMirror(t, path, gateway.Gateway+path, mirror, mirror); err == nil || !strings.Contains(err.Error(), "503") {

@@ -55,6 +55,9 @@ func (n *network) startMixedLoad(lease time.Duration, earlier ...*call) *mixedLo
 	m.repeat(500*time.Millisecond, m.hasty(n.newShell()))
 	m.repeat(3*time.Second, m.host(lease))
 	m.repeat(150*time.Millisecond, m.spender())
+	if !n.choosesRetention() { // the tenant's prunes then make room only through gc
+		m.repeat(2*time.Second, func(int) { lanternpost(m.tenant.net.Home, nil, "gc", "--timeout", callTimeout) })
+	}
 	return m
 }
 

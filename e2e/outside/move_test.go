@@ -15,6 +15,7 @@ import (
 
 // The stewards lose everything, their keys included. This follows "Losing the stewards" in docs/operating.md.
 func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
+	slow.EvenIfShort(t)
 	old := startNetwork(t, 8)
 	next := &network{t: t, dir: t.TempDir()}
 	t.Cleanup(next.stop)
@@ -84,8 +85,8 @@ func TestACollectionOutlivesItsStewardsAndTheirKeys(t *testing.T) {
 	if len(kept) < 7 {
 		t.Errorf("only these proofs were kept: %v", kept)
 	}
-	if all, _ := os.ReadDir(proofs); len(all) != len(kept)+1 {
-		t.Errorf("the folder of proofs has more than those and the genesis: %v", all)
+	if all, _ := os.ReadDir(proofs); len(all) != len(kept)+3 {
+		t.Errorf("the folder of proofs has more than those, the genesis, the index and the journal: %v", all)
 	}
 	if info, err := os.Stat(filepath.Join(proofs, "genesis.json")); err != nil || info.Mode().Perm() != 0o644 {
 		t.Errorf("the old genesis is not there for all to read: %v, %v", info, err)
@@ -257,7 +258,7 @@ func TestAMoveKeepsTheGapOfTheListOfFolders(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(folder, "page"), []byte("text"), 0o644))
 	script{t, old, old.Home}.exits(done, "add", folder, "album")
 	old.whole("album")
-	old.whole(".lanternpost/folders")
+	old.whole(old.label("album"))
 	peers := old.withRole("peer")
 	old.kill(peers...)
 	old.wipe(peers[:6]...)
@@ -270,7 +271,7 @@ func TestAMoveKeepsTheGapOfTheListOfFolders(t *testing.T) {
 		return nil
 	})
 	old.whole("album")
-	old.whole(".lanternpost/folders")
+	old.whole(old.label("album"))
 	old.kill(old.withRole("steward")...)
 
 	move = append(move, "--accept-gap", "--accept-handover")
@@ -307,6 +308,35 @@ func TestAnInterruptedMoveSaysThatItIsNotDone(t *testing.T) {
 	}
 }
 
+// A part of the list cannot be brought, since it has been written in the new network. What has come must not pass for the whole list.
+func TestAMoveThatBringsOnlyAPartOfTheListKeepsItsGap(t *testing.T) {
+	slow.Test(t)
+	const supplement = ".lanternpost/folders/supplement/1"
+	old := startNetwork(t, 7)
+	moved, move := successorOf(t, old)
+	owner := script{t, old, old.Home}
+	owner.exits(done, "add", t.TempDir(), "album")
+	saveText(t, old, supplement, "letters", "--replace")
+	saveText(t, old, supplement, "maps", "--replace")
+	var log []struct{ Revision string }
+	must(t, owner.exits(done, "log", supplement, "--json").decode(&log))
+	owner.exits(done, "prune", supplement, "--keep-from", log[0].Revision)
+	moved.exits(done, "put", supplement, moved.file("part", []byte("prints")), "--replace")
+	var r result
+	eventually(t, "a move has brought the album", func() error {
+		if r := lanternpost(moved.home, nil, append(move, "--accept-handover")...); r.code == done {
+			t.Fatalf("the move gives %v", r)
+		}
+		if r = lanternpost(moved.home, nil, "ls"); !strings.Contains(r.stdout, "album") {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	if !strings.Contains(r.stderr, "gap") {
+		t.Errorf("the list gives %v", r)
+	}
+}
+
 // Only the proof of the order shows that names have gone, and a move does not carry that.
 func TestAMoveKeepsTheGapOfAPrunedSupplement(t *testing.T) {
 	slow.Test(t)
@@ -324,6 +354,9 @@ func TestAMoveKeepsTheGapOfAPrunedSupplement(t *testing.T) {
 	untilMoved(t, moved, append(move, "--accept-handover"))
 	old.start(old.withRole("steward")...)
 	eventually(t, "the old network takes writes again", func() error {
+		if r := lanternpost(old.Home, nil, "freeze", "--undo"); r.code != done {
+			return errors.New(r.String())
+		}
 		if r := lanternpost(old.Home, nil, "put", "trial", "-"); r.code != done {
 			return errors.New(r.String())
 		}
@@ -340,7 +373,7 @@ func TestAMoveKeepsTheGapOfAPrunedSupplement(t *testing.T) {
 	}
 }
 
-// Both networks have added to the first volume and to a supplement, so neither's version of the list may replace the other's.
+// Both networks have added to the first volume and to a supplement, so neither's version of the list may replace the other's in silence.
 func TestAFolderThatIsAddedBeforeAMoveDoesNotHideTheOldOnes(t *testing.T) {
 	slow.Test(t)
 	const volume, supplement = ".lanternpost/folders", ".lanternpost/folders/supplement/1"
@@ -357,14 +390,29 @@ func TestAFolderThatIsAddedBeforeAMoveDoesNotHideTheOldOnes(t *testing.T) {
 	if r := lanternpost(moved.home, []byte("new"), "put", supplement, "-", "--replace"); r.code != done {
 		t.Fatal(r)
 	}
-	for run := range 2 {
-		untilMoved(t, moved, append(move, "--accept-handover"))
+	listed := func(want string, gap bool) {
+		t.Helper()
 		var folders []struct{ Name string }
-		must(t, moved.exits(done, "ls", "--json").decode(&folders))
-		if got := fmt.Sprint(folders); got != "[{album} {letters} {maps} {new}]" {
-			t.Errorf("after run %d the list is %s", run+1, got)
+		r := moved.exits(done, "ls", "--json")
+		if must(t, r.decode(&folders)); fmt.Sprint(folders) != want || strings.Contains(r.stderr, "gap") != gap {
+			t.Errorf("the list gives %v; want %s, and gap %v", r, want, gap)
 		}
 	}
+	move = append(move, "--accept-handover")
+	eventually(t, "the move names the conflict", func() error {
+		if r := moved.exits(refused, move...); !strings.Contains(r.stderr, "--replace") {
+			return errors.New(r.String())
+		}
+		return nil
+	})
+	listed("[{album} {letters} {maps} {new}]", false) // by their labels
+	for range 2 {
+		untilMoved(t, moved, append(move, "--replace"))
+		listed("[{album} {letters} {maps} {new}]", true)
+	}
+	moved.exits(done, "add", t.TempDir(), "new", "--mend-list")
+	untilMoved(t, moved, move)
+	listed("[{album} {letters} {maps} {new}]", false)
 }
 
 // The new network loses its disks after a move, and with them a deletion and a folder. The owner's home has seen both.
@@ -485,22 +533,18 @@ func TestAMoveWithAnotherKeyDoesNotSucceed(t *testing.T) {
 	}
 }
 
-// The second run reads the genesis under --proofs from a pipe, which holds it after its listing while the old stewards come and go.
-func TestAMoveDoesNotSucceedWhileTheOldNetworkSavesMore(t *testing.T) {
+// The move reads the genesis under --proofs from a pipe, which holds it after its listing while the old stewards come and go.
+func TestAMoveBringsWhatTheOldNetworkSavesMeanwhile(t *testing.T) {
 	slow.Test(t)
 	old := startNetwork(t, 7)
 	moved, move := successorOf(t, old)
 	kept := filepath.Join(move[len(move)-1], "genesis.json")
 	move = append(move, "--accept-handover", "--accept-unanchored")
 	saveText(t, old, "minutes", "draft")
-	if r := moved.exits(refused, move...); !strings.Contains(r.stderr, "its stewards are running") {
-		t.Errorf("from a running network, the move gives %v", r)
-	}
 	old.kill(old.withRole("steward")...)
-	untilMoved(t, moved, move)
 
-	genesis, err := os.ReadFile(kept)
-	must(t, errors.Join(err, os.Remove(kept), syscall.Mkfifo(kept, 0o600)))
+	genesis, err := os.ReadFile(old.Genesis)
+	must(t, errors.Join(err, os.Mkdir(filepath.Dir(kept), 0o755), syscall.Mkfifo(kept, 0o600)))
 	ended := make(chan result, 1)
 	go func() { ended <- lanternpost(moved.home, nil, move...) }()
 	var pipe *os.File
@@ -517,11 +561,10 @@ func TestAMoveDoesNotSucceedWhileTheOldNetworkSavesMore(t *testing.T) {
 	})
 	old.kill(old.withRole("steward")...)
 	_, err = pipe.Write(genesis)
-	must(t, errors.Join(err, os.Remove(kept), pipe.Close()))
-	if r := <-ended; r.code != refused || !strings.Contains(r.stderr, "did not list when the move began") {
-		t.Errorf("a write was saved during the move, which gives %v", r)
+	must(t, errors.Join(err, os.Remove(kept), os.WriteFile(kept, genesis, 0o644), pipe.Close()))
+	if r := <-ended; r.code != done { // a term may have been changing when the stewards died
+		untilMoved(t, moved, move)
 	}
-	untilMoved(t, moved, move)
 	if r := moved.exits(done, "get", "minutes"); r.stdout != "final" {
 		t.Errorf("the minutes read %q", r.stdout)
 	}

@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -122,6 +123,24 @@ func (n *network) signal(signal syscall.Signal, nodes ...*node) {
 		if signal == syscall.SIGSTOP || signal == syscall.SIGKILL {
 			node.goesOut()
 		}
+	}
+}
+
+// awaitStop waits for a SIGSTOP to reach every thread. On a busy machine the others can go on serving for some time.
+// A thread that waits for a bad disk may never get it, so this gives up after a second.
+func awaitStop(nodes []*node) {
+	runs := func(node *node) bool {
+		if node.process == nil {
+			return false
+		}
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", node.process.Pid))
+		return slices.ContainsFunc(threads, func(path string) bool {
+			stat, err := os.ReadFile(path)
+			return err == nil && !bytes.Contains(stat, []byte(") T "))
+		})
+	}
+	for start := time.Now(); slices.ContainsFunc(nodes, runs) && time.Since(start) < time.Second; {
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -279,11 +298,11 @@ func (n *network) blockID(name string) string {
 }
 
 type finding struct {
-	Kind, Peer, Block, Detail string
-	Name                      string
-	Count                     int
-	Ledger, Resolved          bool
-	Acknowledged              bool
+	Kind, Peer, Block, Detail  string
+	Collection, Name, Revision string
+	Count                      int
+	Ledger, Resolved           bool
+	Acknowledged               bool
 }
 
 // findings waits until every live peer has answered, and returns what they report.

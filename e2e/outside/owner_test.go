@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -130,6 +131,16 @@ func TestAPruneDropsWhatItNamesForGoodAndNothingElse(t *testing.T) {
 			}
 		}
 	}
+	check()
+	eventually(t, "gc has erased them", func() error {
+		var gc struct {
+			Freed int `json:"freed_bytes"`
+		}
+		if r := lanternpost(n.Home, nil, "gc", "--json"); json.Unmarshal([]byte(r.stdout), &gc) != nil || gc.Freed < 600_000 {
+			return fmt.Errorf("%v", r)
+		}
+		return nil
+	})
 	check()
 	n.kill(holders[1:]...)
 	restore()

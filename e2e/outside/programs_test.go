@@ -76,8 +76,10 @@ var build = sync.OnceValue(func() error {
 	if err != nil {
 		return err
 	}
-	if out, err := exec.Command("go", "build", "-o", bin, "../../cmd/...").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
+	for module, programs := range map[string]string{"../..": "./cmd/...", "../../cmd/lanternpost-s3": "."} {
+		if out, err := exec.Command("go", "build", "-C", module, "-o", bin, programs).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
 	}
 	return nil
 })
@@ -149,15 +151,24 @@ func execute(limit time.Duration, env []string, stdin []byte, program string, ar
 	return delivered(args, result{code: cmd.ProcessState.ExitCode(), stdout: stdout.String(), stderr: stderr.String()})
 }
 
-var warningOfCaveat = regexp.MustCompile(`is (unconfirmed|unanchored|forked):|may have been saved and lost|folders may be missing|is left out`)
+var (
+	ofRead  = regexp.MustCompile(`is (unconfirmed|unanchored|forked):|may have been saved and lost|folders may be missing|is left out`)
+	ofWrite = regexp.MustCompile(`is saved, but perhaps too late|the list of folders may leave it out`)
+
+	warningOfCaveat = map[string]*regexp.Regexp{"get": ofRead, "restore": ofRead, "log": ofRead, "ls": ofRead, "receipt": ofRead, "put": ofWrite, "delete": ofWrite, "prune": ofWrite, "add": ofWrite}
+)
 
 // delivered counts an answer with a caveat as done. Every run is also held to the rule that a command
 // which delivers an answer exits with withCaveat exactly if it warns of one.
 func delivered(args []string, r result) result {
-	if beforeCaveats || len(args) == 0 || !slices.Contains([]string{"get", "restore", "log", "ls"}, args[0]) || slices.Contains(args, "--allow-unconfirmed") {
+	if beforeCaveats || len(args) == 0 || warningOfCaveat[args[0]] == nil || slices.Contains(args, "--allow-unconfirmed") {
 		return r
 	}
-	switch warned := warningOfCaveat.MatchString(r.stderr); {
+	warning := warningOfCaveat[args[0]]
+	if args[0] == "prune" && slices.Contains(args, "--dry-run") {
+		warning = ofRead
+	}
+	switch warned := warning.MatchString(r.stderr); {
 	case r.code == withCaveat && warned:
 		r.code, r.caveat = done, true
 	case r.code == done && warned:

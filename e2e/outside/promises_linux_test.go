@@ -109,6 +109,7 @@ func (s *storm) stopTheLedger() {
 	s.tell("the ledger stopped", stewards...)
 	s.kill(stewards...)
 	time.Sleep(4 * time.Second)
+	s.check(readsWithoutLedger, func() { s.load.survives(s.load.lately(busy[0], 1)) })
 	for _, steward := range stewards {
 		time.Sleep(time.Second)
 		s.start(steward)
@@ -200,19 +201,24 @@ func stormOnTheReadmesNetwork(t *testing.T) {
 	n.launchIn(filepath.Join(home, ".lanternpost", "local"))
 	s := newFullStorm(n, "up", false)
 	s.startFullLoad("local")
+	curatorsFinish := s.startCurators("local")
 	lie, forget := s.changingLies(), s.forgetfulSteward()
 	s.rage(func() { lie(); forget() })
 	s.endLies()
 	s.settleAll("local")
+	curatorsFinish()
+	s.spoil()
 }
 
 // The timers are the public ones, and each node has a disk that loses what was not synced.
 func stormOnRealDisks(t *testing.T) {
 	s := newFullStorm(foundForStorm(t, "public"), "disks", true)
 	s.startFullLoad("public")
+	curatorsFinish := s.startCurators("public")
 	forget := s.forgetfulSteward()
 	s.rage(func() { s.strike(s.harms(), s.bad, 2); forget() })
 	s.settleAll("public")
+	curatorsFinish()
 }
 
 // 7df0df12 founds the network and begins the record. Two disks are then harmed at the old level, the stewards vote amid the faults, and two peers lie.
@@ -305,6 +311,7 @@ func stormOfTurnover(t *testing.T) {
 	s := newStorm(foundForStorm(t, "local"), "turnover")
 	s.restartAll(false)
 	s.startFullLoad("local")
+	curatorsFinish := s.startCurators("local")
 	s.check(omissionsReported, s.keepCopiesBack)
 	s.lie("bluff", "stale")
 	founders, earlier := s.withRole("peer"), s.load.calls()
@@ -339,4 +346,5 @@ func stormOfTurnover(t *testing.T) {
 	outagesUntil(func() bool { return now() > end })
 	s.check(outlastsSigners, func() { s.allSurvive(earlier) })
 	s.settleAll("local")
+	curatorsFinish()
 }

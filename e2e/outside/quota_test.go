@@ -19,7 +19,11 @@ func (n *network) withQuota(quota string) *network {
 	home, _ := n.newHome()
 	s := script{n.t, n, home}
 	key := s.answers("id", "key")["id"].(string)
-	s.exits(done, "register", n.asOwner("invite", "collection", "--quota", quota), "--genesis", n.Genesis)
+	register := []string{"register", n.asOwner("invite", "collection", "--quota", quota), "--genesis", n.Genesis}
+	if n.choosesRetention() {
+		register = append(register, "--retention", "0") // so that a prune makes room at once
+	}
+	s.exits(done, register...)
 	tenant := n.through(home, "--timeout", callTimeout)
 	tenant.Collection = key
 	var err error
@@ -72,6 +76,7 @@ func TestUnfinishedWritesSpendAQuotaUntilTheyArePruned(t *testing.T) {
 
 	away := n.withRole("peer")[:3]
 	n.signal(syscall.SIGSTOP, away...)
+	awaitStop(away)
 	var unfinished []*call
 	var writing sync.WaitGroup
 	for i := range drafts {
@@ -162,4 +167,8 @@ func TestEmptyBlocksCannotFillDisksBeyondTheirQuota(t *testing.T) {
 	if r := lanternpost(n.Home, nil, "put", "after", owner.file("input", []byte("a few bytes"))); r.code != done {
 		t.Errorf("after %d empty blocks under a quota of 1 MB, another collection's write gives %v\nand status %+v", saved.Load(), r, n.look("status").Reasons)
 	}
+}
+
+func (n *network) choosesRetention() bool {
+	return n.awaitLevels("the level shows", func(l levels) bool { return l.Level > 0 }).Level >= 5
 }

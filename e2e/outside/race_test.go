@@ -5,11 +5,14 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // Writers race from one revision through one gateway, round after round. That
 // wastes signature checks faster than the members allow, so they say "busy".
 func TestRacingWritersEachGetAnAnswer(t *testing.T) {
+	slow.EvenIfShort(t)
 	const rounds, racers, gatewayTimeout = 150, 6, 10 * time.Second
 	n := startNetwork(t, 7)
 	l := &load{net: n}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 // unpackReleased returns the network that 7df0df12 founded and filled, as testdata/released/make.sh left it. Nothing runs yet.
@@ -149,7 +150,7 @@ func (n *network) keepsAll(unstamped string) {
 	}
 	s.exits(absent, "get", "withdrawn")
 	for _, proof := range n.matching("unstamped/*") {
-		if verdict := s.answers("verdict", "verify", proof)["verdict"]; verdict != unstamped {
+		if verdict := s.answers("verdict", "verify", proof, "--allow-unconfirmed")["verdict"]; verdict != unstamped {
 			n.t.Errorf("%s is %v", proof, verdict)
 		}
 		if _, err := os.Stat(filepath.Join(n.dir, "files", filepath.Base(proof))); err != nil { // it was pruned
@@ -181,6 +182,7 @@ func (n *network) awaitAllWell() {
 
 // The fixture holds no invitation that is still needed, and every port is moved, so it opens on any date and any machine.
 func TestAReleasedNetworkStartsWithItsCommandLinesAndIsRaisedByAVote(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := unpackReleased(t)
 	n.takeCommandLines()
 	n.start(n.Nodes...)
@@ -217,21 +219,40 @@ func TestAReleasedNetworkStartsWithItsCommandLinesAndIsRaisedByAVote(t *testing.
 	})
 }
 
-func TestANetworkOfLevel5IsRaisedToLevel6(t *testing.T) {
-	n := unpackRelease(t, "fb212bf2")
+func TestANetworkOfLevel5IsRaisedToLevel6(t *testing.T) { isRaised(t, "fb212bf2", 5) }
+func TestANetworkOfLevel6IsRaisedToLevel7(t *testing.T) { isRaised(t, "7748687b", 6) }
+
+func isRaised(t *testing.T, release string, level int) {
+	slow.EvenIfShort(t)
+	n := unpackRelease(t, release)
 	n.takeCommandLines()
 	n.start(n.Nodes...)
 	n.awaitAllWell()
-	n.awaitLevels("it is at its old level, and can rise", func(l levels) bool { return l.Level == 5 && l.CanRise })
+	n.awaitLevels("it is at its old level, and can rise", func(l levels) bool { return l.Level == level && l.CanRise })
+	n.keepsAll("undated") // which a proof without a stamp stays, from level 5
 	n.keepsItsWriters("before the raise")
-	n.vote(func() {}, "raise-level", "6")
-	n.awaitLevels("the level has risen", func(l levels) bool { return l.Level == 6 })
+	n.raiseTo(level + 1)
 	n.kill(n.Nodes...)
 	n.start(n.Nodes...)
 	n.awaitAllWell()
-	n.awaitLevels("the level has lasted", func(l levels) bool { return l.Level == 6 })
-	n.keepsAll("undated") // which a proof of level 5 without a stamp stays
+	n.awaitLevels("the level has lasted", func(l levels) bool { return l.Level == level+1 })
+	n.keepsAll("undated")
 	n.keepsItsWriters("after the raise")
+	n.blamesNobody()
+}
+
+func (n *network) raiseTo(level int) {
+	n.t.Helper()
+	n.vote(func() {}, "raise-level", fmt.Sprint(level))
+	n.awaitLevels("the level has risen", func(l levels) bool { return l.Level == level })
+}
+
+func (n *network) blamesNobody() {
+	n.t.Helper()
+	for _, f := range n.findings() {
+		n.t.Errorf("the upgrade led to %+v", f)
+	}
+	n.awaitStatus("nobody is evicted", func(s status) bool { return s.Evicted == 0 })
 }
 
 // awaitTurn waits until no other test process runs its copy of the released network by up, which runs only one copy at a time.
@@ -246,6 +267,7 @@ func (n *network) awaitTurn() {
 }
 
 func TestUpResumesAReleasedNetworkAndRaisesIt(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := unpackReleased(t)
 	n.awaitTurn()
 	s, collection := script{t, n, n.Home}, n.Collection
@@ -267,9 +289,7 @@ func TestUpResumesAReleasedNetworkAndRaisesIt(t *testing.T) {
 	n.keepsAllThatWasReleased()
 	n.keepsItsWriters("after the raise")
 	n.awaitAllWell()
-	for _, f := range n.findings() {
-		t.Errorf("the upgrade led to %+v", f)
-	}
+	n.blamesNobody()
 }
 
 // The collection of a released network has no quota until the stewards set one.

@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -52,6 +53,14 @@ func (l *load) advance() (epoch int) {
 	return epoch
 }
 
+// epochBytes grows with each epoch that a steward has seen signed. Three can sign one while the
+// fourth is a block behind, and if all are killed just then, the folder of that one is not whole.
+func (n *network) epochBytes(steward *node) int64 {
+	info, err := os.Stat(filepath.Join(steward.Dir, "epochs"))
+	must(n.t, err)
+	return info.Size()
+}
+
 // Stewards come back with less than they had. Until one of them has the whole ledger
 // again they must wait, and afterwards they must go on from where it was.
 func TestForgetfulStewardsStartNoSecondLedger(t *testing.T) {
@@ -85,6 +94,7 @@ func TestForgetfulStewardsStartNoSecondLedger(t *testing.T) {
 			epoch := l.advance()
 			time.Sleep(marked) // for the peers to hear of it
 			n.kill(stewards...)
+			slices.SortStableFunc(stewards, func(a, b *node) int { return cmp.Compare(n.epochBytes(b), n.epochBytes(a)) })
 			whole := stewards[0].Dir + ".whole"
 			must(t, os.CopyFS(whole, os.DirFS(stewards[0].Dir)))
 			comeBack(n, stewards, rollBack)

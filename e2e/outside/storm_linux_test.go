@@ -38,10 +38,11 @@ type storm struct {
 	harmed      bool     // a bad peer's disk has been
 
 	ongoing map[*node]ending
-	shaken  []*node               // their disks have just come back
-	watched map[*node]*os.Process // peers that have run on through that, and may yet find that a sync has failed
+	shaken  []*node // their disks have just come back
 	fired   map[string]int
 	story   strings.Builder
+
+	erasers []string // the collections in which gc erases at once
 }
 
 type ending struct {
@@ -72,7 +73,6 @@ func newStorm(n *network, name string) *storm {
 	s := &storm{
 		network: n, random: rand.New(rand.NewPCG(*stormSeed, uint64(len(name)))), bad: n.withRole("peer")[:2],
 		disks: map[*node]*disk{}, liars: map[*node]*rpc.Client{}, ongoing: map[*node]ending{}, fired: map[string]int{},
-		watched: map[*node]*os.Process{},
 	}
 	s.upheavals = []func(){s.leaveTheStaleAlone, s.blackOut}
 	n.t.Cleanup(s.conclude)
@@ -162,24 +162,6 @@ func (s *storm) cutPower(nodes ...*node) {
 	}
 }
 
-// awaitStop waits for a SIGSTOP to reach every thread, since no process outlives a power cut to see its disk fail.
-// A thread that waits for a bad disk may never get it, so this gives up after a second.
-func awaitStop(nodes []*node) {
-	runs := func(node *node) bool {
-		if node.process == nil {
-			return false
-		}
-		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", node.process.Pid))
-		return slices.ContainsFunc(threads, func(path string) bool {
-			stat, err := os.ReadFile(path)
-			return err == nil && !bytes.Contains(stat, []byte(") T "))
-		})
-	}
-	for start := time.Now(); slices.ContainsFunc(nodes, runs) && time.Since(start) < time.Second; {
-		time.Sleep(time.Millisecond)
-	}
-}
-
 func (s *storm) harms() []fault {
 	s.harmed = true
 	offline := func(victim *node, change func()) {
@@ -237,7 +219,7 @@ func (s *storm) harmDisk(name string, harm func(*disk) func()) fault {
 }
 
 // tend does what an operator would once disks work again. It restarts a node that has ended
-// meanwhile, or has asked for that after a failed sync, or whose file system has given up.
+// meanwhile, or whose file system has given up.
 func (s *storm) tend() {
 	if len(s.shaken) > 0 {
 		time.Sleep(1500 * time.Millisecond)
@@ -247,29 +229,13 @@ func (s *storm) tend() {
 		case !alive(node.process):
 			s.tell("(a "+node.Role+" ended on a bad disk)", node)
 			node.process = nil
-		case s.asksForRestart(node):
-			s.tell("(a "+node.Role+" asked for a restart)", node)
 		case s.disks[node].takesWrites():
-			s.watched[node] = node.process
 			continue
 		}
 		s.cutPower(node)
 		s.start(node)
 	}
 	s.shaken = nil
-	// The system tells of a write that it has failed only at the next sync, which may come much later.
-	for _, node := range s.Nodes {
-		if process := s.watched[node]; process != nil && process == node.process && s.ongoing[node].undo == nil && s.asksForRestart(node) {
-			s.tell("(a peer asked for a restart later)", node)
-			s.cutPower(node)
-			s.start(node)
-		}
-	}
-}
-
-func (s *storm) asksForRestart(node *node) bool {
-	log, _ := os.ReadFile(filepath.Join(s.dir, filepath.Base(node.Dir)+".log"))
-	return node.Role == "peer" && bytes.Contains(log[bytes.LastIndex(log, []byte("peer started"))+1:], []byte("then restart"))
 }
 
 var lies = strings.Fields("stale deny sign-everything inflate forge corrupt misdirect busy stall hollow two-faced bluff withhold drop")
@@ -415,12 +381,23 @@ func (s *storm) findsOnlyWhatHappened() {
 			unnamed := f.Peer == "" && (f.Kind == "corruption" && s.harmed || f.Kind == "bad-proof" && len(s.liars) > 0)
 			ofTheBad := unnamed || slices.ContainsFunc(s.bad, func(peer *node) bool { return peer.ID == f.Peer })
 			harmless := f.Kind == "omission" || f.Kind == "incomplete-handover" || f.Kind == "loss" && f.Resolved
+			// A member that was away may bring back a revision that the others have erased, and so have no stamp for.
+			if f.Kind == "unanchored" && f.Resolved {
+				harmless = s.isErased(f)
+			}
 			if !harmless && s.load.faults == withinF && (!ofTheBad || slices.Contains([]string{"loss", "unbacked", "fork", "clash"}, f.Kind)) {
 				err = errors.Join(err, fmt.Errorf("%+v", f))
 			}
 		}
 		return err
 	})
+}
+
+// isErased reports whether the cohort confirms that a finding's revision is gone, in a collection where it may be.
+func (s *storm) isErased(f finding) bool {
+	home, _ := s.newHome()
+	return slices.Contains(s.erasers, f.Collection) &&
+		lanternpost(home, nil, "get", f.Name, "--revision", f.Revision, "--collection", f.Collection, "--genesis", s.Genesis).code == absent
 }
 
 func underBothTimings(t *testing.T, test func(s *storm)) {

@@ -27,12 +27,29 @@ const (
 	foundersLeave       = "the founders leave"
 	councilChanges      = "a steward is replaced"
 	outlastsSigners     = "all outlasts its signers"
+	gcKeepsTheNeeded    = "a folder is restored beside gc"
+	cancelBringsBack    = "a cancel brings all back"
+	spaceComesBack      = "erased bytes leave the disks"
+	checkCoversAll      = "check finds every file"
+	listingIsCurrent    = "a listing is current"
+	exportIsWhole       = "an export is imported whole"
+	prefixBinds         = "a grant keeps to its prefix"
+	ownerIsReplaced     = "the recovery key replaces the owner"
+	rotIsNamed          = "a rotten file is named and the rest restored"
+	rotIsMended         = "check mends from a true copy only"
+	readsWithoutLedger  = "reads go on without the ledger"
+	objectIsWhole       = "an object is whole"
+	objectIsCurrent     = "an object is current"
+	falseUploadRefused  = "a false upload is refused"
+	objectsOutlast      = "objects outlast their gateways"
 	noCrash             = "no crash in a log"
 )
 
 var steps = []string{
 	resumes, readBackAndRepaired, trueFindings, lossReported, worksAfterLoss, stewardsBack, stamped, levelByMotion, survivesUpgrade,
 	omissionsReported, foundersLeave, councilChanges, outlastsSigners, noCrash,
+	gcKeepsTheNeeded, cancelBringsBack, spaceComesBack, checkCoversAll, listingIsCurrent, exportIsWhole,
+	prefixBinds, ownerIsReplaced, rotIsNamed, rotIsMended, readsWithoutLedger, objectIsWhole, objectIsCurrent, falseUploadRefused, objectsOutlast,
 }
 
 // bearsOn says which rows of docs/promise-list.md each rule and step is evidence for.
@@ -93,6 +110,21 @@ var bearsOn = map[string]string{
 	foundersLeave:       "P58",
 	councilChanges:      "P70",
 	outlastsSigners:     "P6 P53 P58",
+	gcKeepsTheNeeded:    "P37 P98",
+	cancelBringsBack:    "P97",
+	spaceComesBack:      "P99",
+	checkCoversAll:      "P95",
+	listingIsCurrent:    "P94",
+	exportIsWhole:       "P73",
+	prefixBinds:         "P100",
+	ownerIsReplaced:     "P100",
+	rotIsNamed:          "P39 P95",
+	rotIsMended:         "P96",
+	readsWithoutLedger:  "P65",
+	objectIsWhole:       "P101",
+	objectIsCurrent:     "P101 P102",
+	falseUploadRefused:  "P103",
+	objectsOutlast:      "P98 P101",
 	noCrash:             "P10",
 }
 

@@ -21,7 +21,7 @@ import (
 // nextRelease is a release that does not exist: this one, with one more level, at which a message of the handover, the
 // format of the store and a rule of the ledger are different. The files of testdata/next-release are added to these packages.
 var nextRelease = map[string]string{
-	"wire.go": "internal/wire", "peer.go": "internal/peer", "ledger.go": "internal/protocol/ledger", "seglog.go": "internal/storage/store/seglog",
+	"wire.go": "internal/wire", "peer.go": "internal/peer", "ledger.go": "internal/protocol/steward/ledger", "seglog.go": "internal/storage/store/seglog",
 }
 
 // nextReleaseHooks make the product call those files.
@@ -30,8 +30,8 @@ var nextReleaseHooks = []struct{ file, old, new string }{
 	{"internal/base/release/release.go", "return info.Main.Version", `return "next"`},
 	{"internal/peer/peer.go", "c.WrapCaller(p.node)", "nextCaller{c.WrapCaller(p.node), p}"},
 	{"internal/peer/peer.go", "rpc.HandlerFunc(p.handle)", "rpc.HandlerFunc(p.handleNext)"},
-	{"internal/protocol/ledger/ledger.go", "s.register(", "s.registerNext("},
-	{"internal/protocol/ledger/snapshot.go", "im.codeLevel5(c)", "im.codeLevel5(c); im.codeNext(c)"},
+	{"internal/protocol/steward/ledger/ledger.go", "s.register(", "s.registerNext("},
+	{"internal/protocol/steward/ledger/snapshot.go", "im.codeLevel7(c)", "im.codeLevel7(c); im.codeNext(c)"},
 	{"internal/storage/store/seglog/seglog.go", "v != version:", "v != version && !isNext(v, s.marker):"},
 	{"internal/storage/store/seglog/seglog.go", "version, number, marker)", "versionOf(marker), number, marker)"},
 	{"internal/storage/store/seglog/seglog.go", "marker: l.folder.Random()", "marker: newMarker(l.folder.Random())"},
@@ -182,12 +182,26 @@ func TestAdjacentReleasesWorkTogetherAndNoCallIsLost(t *testing.T) {
 	if slices.ContainsFunc(peers, hasNextFormat) {
 		t.Error("a store has changed its format before the level has risen")
 	}
-	from := 3 + n.awaitLevels("status shows who is behind, and that the level can rise", func(l levels) bool {
+	before := n.awaitLevels("status shows who is behind, and that the level can rise", func(l levels) bool {
 		return l.CanRise && slices.Equal(l.supporting(level), []string{stewards[3].ID, turned.ID})
 	}).Epoch
 
 	// The steward on the older release counts these votes too, and even casts one.
+	distant := before + 100_000
+	n.vote(func() {}, append(raise, "--from-epoch", fmt.Sprint(distant))...)
+	after := n.awaitLevels("a distant raise is agreed", func(l levels) bool { return l.Level == level && l.From == distant && l.CanRise }).Epoch
+	// A second motion brings it nearer. The first has shown how many epochs pass during a vote on this machine.
+	from := after + 12 + 2*(after-before)
 	n.vote(func() {}, append(raise, "--from-epoch", fmt.Sprint(from))...)
+	// One more steward is turned back before that epoch, so that the raise would leave no quorum. It waits.
+	n.shutDown(stewards[2])
+	stewards[2].Argv[0] = this
+	n.start(stewards[2])
+	n.awaitLevels("the epoch has passed, and the raise waits", func(l levels) bool { return l.Epoch > from && l.Level == level && l.Next == level+1 })
+	l.works("while the raise waits")
+	n.shutDown(stewards[2])
+	stewards[2].Argv[0] = next
+	n.start(stewards[2])
 	risen := n.awaitLevels("the level has risen", func(l levels) bool { return l.Level == level+1 })
 	if risen.From < from {
 		t.Errorf("the level rose at epoch %d, and %d was named", risen.From, from)

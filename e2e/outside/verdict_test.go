@@ -277,6 +277,7 @@ func TestAFindingOfLossOutlivesThoseWhoMadeIt(t *testing.T) {
 	l.faults = anyFaults
 	_, data := l.save("letter", 5000)
 	id, founders := n.blockID("letter"), n.withRole("peer")
+	n.whole("letter")
 	n.signal(syscall.SIGSTOP, founders...) // or one could mend its copy from another whose turn has yet to come
 	for _, peer := range founders {
 		n.flip(peer, within(data))
@@ -454,7 +455,7 @@ func TestAMissedPruneDoesNotHideMissedWritesFromTheVerdict(t *testing.T) {
 			conn.Write(make([]byte, size))
 		}
 	}
-	owner.exits(done, "prune", "diary", "--keep-from", newest)
+	owner.exits(done, "prune", "diary", "--keep-from", newest, "--recovery-key", filepath.Join(n.Home, "recovery.key"))
 	owner.put("letter", "the only draft")
 	n.signal(syscall.SIGCONT, napper)
 

@@ -55,6 +55,25 @@ type look struct {
 	Said           string   `json:",omitzero"` // if no state could be made out
 
 	StewardsOut, PeersLeft int
+	// If every node ran as it began, Lull lasts from the last one's return until the next fault, if there was one.
+	Lull span `json:",omitzero"`
+}
+
+func (n *network) lullAround(at time.Duration) span {
+	lull := span{0, forever}
+	for _, node := range n.Nodes {
+		for _, outage := range node.outages {
+			switch signalled := outage.Began - landing; {
+			case outage.Ended <= at:
+				lull.Began = max(lull.Began, outage.Ended)
+			case at < signalled:
+				lull.Ended = min(lull.Ended, signalled)
+			default:
+				return span{}
+			}
+		}
+	}
+	return lull
 }
 
 func (k look) mentions(words string) bool {
@@ -207,6 +226,7 @@ var lookRules = map[string]func(k look, record []*call) bool{
 
 // amid reports whether, among one block's calls of some kind, a bad one ended before a
 // look, another began after it, and all that ran from the one to the other were bad too.
+// Two calls that have a whole lull between them met different faults, and say nothing of the time between.
 func amid(k look, record []*call, kind, bad func(*call) bool) bool {
 	for _, block := range busy {
 		calls := slices.DeleteFunc(slices.Clone(record), func(c *call) bool { return c.Block != block || !kind(c) })
@@ -219,7 +239,8 @@ func amid(k look, record []*call, kind, bad func(*call) bool) bool {
 			}
 		}
 		spoils := func(c *call) bool { return before.Began <= c.Ended && c.Began <= after.Ended && !bad(c) }
-		if before.Began >= 0 && after.Ended != forever && !slices.ContainsFunc(calls, spoils) {
+		apart := before.Began < k.Lull.Began && k.Lull.Ended < after.Ended
+		if before.Began >= 0 && after.Ended != forever && !apart && !slices.ContainsFunc(calls, spoils) {
 			return true
 		}
 	}
@@ -234,6 +255,7 @@ func (l *load) judgeLooks() {
 	for i := range l.looks {
 		k := &l.looks[i]
 		states[k.State]++
+		k.Lull = l.net.lullAround(k.Began)
 		for _, node := range l.net.Nodes {
 			if out := node.wasOut(k.span); out && node.Role == "steward" {
 				k.StewardsOut++
@@ -250,6 +272,30 @@ func (l *load) judgeLooks() {
 		bad := slices.DeleteFunc(slices.Clone(l.looks), func(k look) bool { return !broken(k, l.record) })
 		if tallied.add(name, len(l.looks), len(bad)); len(bad) > 0 {
 			t.Errorf("%d looks broke %q, first %+v", len(bad), name, bad[0])
+		}
+	}
+}
+
+func TestRefusalsInTwoOutagesSayNothingOfTheLullBetween(t *testing.T) {
+	const s = time.Second
+	record := []*call{{Block: busy[0], Op: put, Code: refused, Began: 10 * s, Ended: 20 * s}, {Block: busy[0], Op: put, Code: refused, Began: 50 * s, Ended: 60 * s}}
+	for name, tc := range map[string]struct {
+		outages []span
+		broken  bool
+	}{
+		"no fault":                          {nil, true},
+		"one outage throughout":             {[]span{{5 * s, 70 * s}}, true},
+		"one that has ended":                {[]span{{5 * s, 25 * s}}, true},
+		"one that is yet to come":           {[]span{{45 * s, 70 * s}}, true},
+		"a first that neither call has met": {[]span{{2 * s, 5 * s}, {45 * s, 70 * s}}, true},
+		"a last that neither call has met":  {[]span{{5 * s, 25 * s}, {65 * s, 70 * s}}, true},
+		"one for each call":                 {[]span{{5 * s, 25 * s}, {45 * s, 70 * s}}, false},
+	} {
+		n := &network{}
+		n.Nodes = []*node{{outages: tc.outages}}
+		k := look{span: span{30 * s, 40 * s}, State: ok, Lull: n.lullAround(30 * s)}
+		if got := lookRules["not ok while writes are refused"](k, record); got != tc.broken {
+			t.Errorf("with %s, the rule is broken: %v", name, got)
 		}
 	}
 }

@@ -75,11 +75,6 @@ func (c *Credit) Window(sender proof.Key) int {
 	return FirstCredit
 }
 
-// Borrow is [Credit.BorrowOn] for a stranger that has an account to itself.
-func (c *Credit) Borrow(now time.Time, sender proof.Key, weight int, most time.Duration) (wait time.Duration, ok bool) {
-	return c.BorrowOn(now, Account{ID: sender}, sender, weight, most)
-}
-
 // BorrowOn reserves a turn for a request beyond its sender's credit, and returns how long it is until then.
 // If that is longer than most, it reserves nothing and reports false.
 func (c *Credit) BorrowOn(now time.Time, a Account, sender proof.Key, weight int, most time.Duration) (wait time.Duration, ok bool) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -66,6 +67,7 @@ func (tr *transfer) step(p *Pool, now time.Time, d time.Duration) {
 }
 
 func TestAThousandSlowHoldersShutOutNeitherAQuickTransferNorASlowLine(t *testing.T) {
+	slow.EvenIfShort(t)
 	const step = 250 * time.Millisecond
 	for _, size := range []int{70_000, mib} {
 		for _, rate := range []int{0, 1000, 4000} {

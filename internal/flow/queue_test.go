@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 const (
@@ -77,6 +79,7 @@ func TestAtTwiceItsCapacityAQueueStaysBusyAndAnswersPromptly(t *testing.T) {
 }
 
 func TestAFloodDelaysNoLightUserKnownAccountOrOtherClass(t *testing.T) {
+	slow.EvenIfShort(t)
 	for _, accounts := range []int{1, 1000} {
 		light := &source{perSecond: 2, account: only(stranger(-1))}
 		known := &source{perSecond: capacity / 5, account: only(Account{Known: true})}
@@ -118,6 +121,7 @@ func TestAFullQueueRefusesTheGreedyAndOnlySoManyRun(t *testing.T) {
 
 // A call needs five members of seven. If each refused another half, hardly any would succeed.
 func TestOverloadedMembersServeTheSameCalls(t *testing.T) {
+	slow.EvenIfShort(t)
 	const members, ticks, jitter = 7, 4 * capacity, 50
 	for _, accounts := range []int{3, 100, 5000} {
 		random, start := rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0)

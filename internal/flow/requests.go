@@ -20,6 +20,12 @@ const (
 	leaseClass                             // a heartbeat of an admitted peer, without which its cohorts stop
 )
 
+// HeartbeatsPerCall admitted peers' heartbeats take the memory of one other call. The queue then holds over a second's worth from 100,000.
+const HeartbeatsPerCall = 8
+
+// heartbeatsAtOnce keep any processor busy. During a block more would only wait for the ledger, each with a goroutine.
+const heartbeatsAtOnce = 256
+
 // writesAtOnce can share a sync of the disk. More would only wait for it out of the queue's sight.
 const writesAtOnce = 256
 
@@ -41,7 +47,7 @@ func NewRequestQueue[T any]() *Queue[T] {
 		wire.Write:   {Weight: 2, Target: 500 * time.Millisecond, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 		wire.Control: {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
 		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2, MaxRunning: repairsAtOnce},
-		leaseClass:   {Weight: 1024, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
+		leaseClass:   {Weight: 1024, Target: 2 * time.Second, MaxQueued: HeartbeatsPerCall * MaxCalls[wire.Control] / 4, AtOnce: heartbeatsAtOnce},
 		commitClass:  {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 	}...)
 }
@@ -85,6 +91,8 @@ func rankOf(now time.Time, request wire.Message) uint8 {
 	case *wire.Propose:
 		call = m.Proposal.Revision.Seq
 	case *wire.Reserve:
+		call = m.Reservation.Revision.Seq
+	case *wire.Clearance:
 		call = m.Reservation.Revision.Seq
 	case *wire.Query: // with the second, so that no block is unlucky for long
 		call = binary.BigEndian.Uint64(m.Block[len(m.Block)-8:]) + uint64(now.Unix())

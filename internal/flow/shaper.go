@@ -18,6 +18,7 @@ type Priority int
 
 const (
 	Small      Priority = iota // a read that one round trip will finish
+	Fill                       // a piece for a cache, whose own readers are waiting
 	Bulk                       // a piece of a large block
 	Exchange                   // a piece of a write, which one member passes to another, or one for a cache while the line is swamped
 	Background                 // repair
@@ -30,10 +31,8 @@ const (
 	// than we thought. One that queued for congestedQueue shows a slower one.
 	routerQueue    = 10 * time.Millisecond
 	congestedQueue = 2 * routerQueue
-	// The rate is then set to lineShare of that flight's speed, so that the queue drains. It rises by probeStep
-	// for the first clear flight, and by twice that for the second: timidly near the line's speed, and then boldly.
-	lineShare = 0.93
-	probeStep = 0.002
+	// The rate is lineShare of the speed of flights, since the line also carries what is not counted.
+	lineShare = 0.94
 	// flightMemory is how many flights the line's speed is judged by. They take a second or two on a busy peer.
 	flightMemory = 15
 	// longestDebt is more than a router holds. It drops the rest, which then takes no time.
@@ -53,7 +52,9 @@ const (
 	// may have as much as overdrawers would, which is more than may lie in a cohort.
 	overdraftShare, overdrawers = 1.0 / 16, 4
 
-	// Each priority may have at least guaranteedShare of the rate whatever the others want.
+	spareShare = 1.0 / 32
+
+	// Each priority may have at least guaranteedShare of the rate whatever the others want. Pieces for caches and for readers share one.
 	guaranteedShare = 1.0 / 8
 	// Pieces that one peer passes to another have more, since those for caches are what ends a crowd.
 	exchangeShare = 3.0 / 8
@@ -85,11 +86,7 @@ type sample struct {
 // A Shaper holds what a node sends to the speed of its uplink, so that the queue is here,
 // where short replies can pass it, and not in a router that drops what it has no room for.
 //
-// The rate is the lowest of a declared limit, a ceiling that the node finds by itself (see [Sounding]), and
-// one that is measured by callers. That begins when flights have been seen to queue; the spacing of their packets then
-// gives the line's speed. It rises again while held flights find no queue. A caller's own slow line looks the same as ours, and
-// a caller can lie. So a report of a queue counts only if the node's own pings have met one, it counts for
-// a few seconds, and it never takes the rate below one that any caller has lately been served at.
+// The rate is the lower of a declared limit and the line's own, which one controller finds: see [Shaper.Observe] and [Shaper.Sound].
 //
 // It is a hierarchical token bucket: a priority may send if the whole has credit, or its own guarantee has.
 // Repair has a ceiling too. That falls while nearly all flights queue, whoever has made the queue, as LEDBAT's window
@@ -99,14 +96,11 @@ type Shaper struct {
 
 	mu           sync.Mutex
 	gauge        gauge
-	measured     float64
-	congestedAt  time.Time
 	swampedAt    time.Time
-	clearRun     int         // flights in a row that were held and met no queue
 	proven       DecayingSum // the highest speed at which bytes have been seen to arrive
 	latest       []sample    // the last flights
 	delivered    DecayingSum // the bytes that have lately arrived
-	whole        Bucket
+	whole, spare Bucket
 	strangers    *FairBucket // of short replies, while the line is full
 	guarantees   [Priorities]Bucket
 	ceiling      Bucket  // on repair
@@ -177,6 +171,20 @@ func (s *Shaper) Swamped(now time.Time) bool {
 	return now.Sub(s.swampedAt) < queueMemory
 }
 
+// Spare reports whether there is room for bytes that only guard against loss, and if so charges for them. They may have
+// spareShare of the rate, which is ample beside pieces, and little of a line that a crowd's short replies have filled.
+func (s *Shaper) Spare(now time.Time, bytes int) bool {
+	s.mu.Lock()
+	rate := s.rate(now) * spareShare
+	s.spare.Rate, s.spare.Burst = rate, rate
+	room := rate == 0 || now.Sub(s.swampedAt) >= queueMemory && s.spare.Take(now, float64(bytes))
+	s.mu.Unlock()
+	if room {
+		s.Spend(now, bytes)
+	}
+	return room
+}
+
 // isFull reports whether more is being sent than a rate allows that is lower than any declared one.
 func (s *Shaper) isFull(now time.Time) bool {
 	rate := s.rate(now)
@@ -209,7 +217,7 @@ func (s *Shaper) Speed(now time.Time) float64 {
 	defer s.mu.Unlock()
 	rate, proven := s.rate(now), s.proven.Value(now, provenMemory)
 	switch {
-	case rate > 0 && (rate != s.gauge.ceiling || s.gauge.foundFull(now)):
+	case rate > 0 && (rate != s.gauge.ceiling || s.gauge.foundFull(now) || now.Sub(s.gauge.timedAt) < provenMemory):
 		return rate
 	case proven < leastRate/2:
 		return 0
@@ -229,10 +237,10 @@ func (s *Shaper) Rate(now time.Time) float64 {
 
 // rate returns zero if there is no limit. It brings the buckets up to date.
 func (s *Shaper) rate(now time.Time) float64 {
-	if s.measured > 0 && now.Sub(s.congestedAt) > attackMemory {
-		s.measured = 0
+	if g := &s.gauge; g.watch != Sounded && now.Sub(g.timedAt) > attackMemory { // it rests on strangers' word alone
+		g.ceiling = 0
 	}
-	rate := lowest(s.declared.Load().bytesPerSecond, lowest(s.measured, s.gauge.ceiling))
+	rate := lowest(s.declared.Load().bytesPerSecond, s.gauge.ceiling)
 	if rate != s.whole.Rate {
 		s.whole.Level(now)
 		s.whole.Rate, s.whole.Burst = rate, rate*routerQueue.Seconds()
@@ -240,6 +248,7 @@ func (s *Shaper) rate(now time.Time) float64 {
 		for i := range s.guarantees {
 			s.guarantees[i].Rate = rate * guaranteedShare
 		}
+		s.guarantees[Fill].Rate, s.guarantees[Bulk].Rate = rate*guaranteedShare/4, rate*guaranteedShare*3/4
 		s.guarantees[Exchange].Rate = rate * exchangeShare
 	}
 	s.ceiling.Rate, s.ceiling.Burst = rate*s.ceilingShare, s.whole.Burst
@@ -282,6 +291,16 @@ func (s *Shaper) Charge(now time.Time, p Priority, bytes int) {
 	if s.charge(now, &s.guarantees[p], bytes); borrowed {
 		s.guarantees[p].Forgive(float64(bytes))
 	}
+}
+
+// Unsent returns about how many of the bytes that have been charged for are still to cross the line.
+func (s *Shaper) Unsent(now time.Time) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.rate(now) == 0 {
+		return 0
+	}
+	return int(max(-s.whole.Level(now), 0))
 }
 
 // Overdrawn reports whether more has been sent than the rate will cover soon.
@@ -348,6 +367,10 @@ func (s *Shaper) charge(now time.Time, b *Bucket, bytes int) {
 }
 
 // Observe takes note of a flight that has arrived.
+//
+// Flights leave faster than the rate, so they arrive at the line's speed or else show that it has room. Either way the rate
+// follows them, and so it never runs far ahead of what the line has delivered. Loss plays no part. A caller's own slow line
+// looks the same as ours, and a caller can lie. So the rate falls only while the node's own pings meet a queue, and does not rise just after they have found the line full.
 func (s *Shaper) Observe(now time.Time, f Flight) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -369,33 +392,26 @@ func (s *Shaper) Observe(now time.Time, f Flight) {
 		s.ceilingShare = min(s.ceilingShare*math.Pow(ceilingStep, 3), 1)
 	}
 
-	s.clearRun++
-	switch {
-	case f.Queued >= congestedQueue && s.measured == 0:
-		s.measured, s.congestedAt, s.clearRun = lineShare*line, now, 0
-	case f.Queued >= congestedQueue:
-		// One slow flight may owe that to its caller's line, so the rate comes down by steps.
-		// It may come to rest a step below its usual share, since the line also carries what we do not count.
-		least := s.measured * lineShare
-		if s.measured > 2*line {
-			least = s.measured / 2
+	g := &s.gauge
+	target := max(lineShare*line, leastRate, queuedCut*g.carried.Value(now, provenMemory))
+	switch g.watch {
+	case Sounded:
+		// Slow processors, at either end, make flights slow and pings late together. Only soundings may go below what has been delivered.
+		target = max(target, min(lineShare*proven, g.ceiling))
+		if target < g.ceiling || now.Sub(g.cutAt) > 2*queueMemory {
+			g.ceiling, g.timedAt = min(target, max(g.ceiling, g.reach)), now
 		}
-		s.measured, s.congestedAt, s.clearRun = min(s.measured, max(lineShare*lineShare*line, least)), now, 0
-	case !f.Held || f.Queued >= routerQueue/2:
-		// Between probes the rate follows the flights' speed, unless a probe has left that far behind.
-		if s.clearRun = 0; s.measured < 2*line && line < 2*s.measured {
-			s.measured += (lineShare*line - s.measured) / 8
+	case Unwatched:
+		// With no witness, it is never below what a caller has lately been served at, and lasts only while it is of use.
+		target = max(target, proven)
+		switch {
+		case f.Queued >= congestedQueue && (g.ceiling == 0 || g.ceiling > target):
+			g.ceiling, g.timedAt = max(target, g.ceiling/2), now
+		case g.ceiling > 0 && f.Held && f.Queued < routerQueue/2:
+			g.ceiling, g.timedAt = max(target, min(g.ceiling*(1+firstRise), lineShare*f.speed())), now
+		case g.ceiling > 0 && (f.Held || f.Queued >= congestedQueue):
+			g.ceiling, g.timedAt = max(target, g.ceiling), now
 		}
-	case line > 2*s.measured:
-		s.measured *= 2
-	default:
-		s.measured *= 1 + probeStep*float64(min(s.clearRun, 100))
-	}
-	if s.measured > 0 {
-		s.measured = max(s.measured, proven, leastRate, queuedCut*s.gauge.carried.Value(now, provenMemory))
-	}
-	if f.Held && line < 2*s.measured { // the limit is still in use, and still about right
-		s.congestedAt = now
 	}
 }
 

@@ -108,7 +108,7 @@ func TestADeclaredLimitIsKeptAndEveryPriorityGetsSomeOfIt(t *testing.T) {
 			}
 		}
 	}
-	if all := sent[Small] + sent[Bulk] + sent[Exchange] + sent[Background]; all > limit*(seconds+1) || all < limit*seconds*95/100 || sent[Background] < all/15 {
+	if all := sent[Small] + sent[Fill] + sent[Bulk] + sent[Exchange] + sent[Background]; all > limit*(seconds+1) || all < limit*seconds*95/100 || sent[Background] < all/15 {
 		t.Errorf("sent %v bytes in %d s", sent, seconds)
 	}
 }
@@ -277,5 +277,44 @@ func TestRepairThatGivesWayKeepsToItsShareThoughPacketsAreLost(t *testing.T) {
 	}
 	if share := float64(sent) / l.Rate(l.now) / (seconds / 2); share < 0.9*guaranteedShare || share > 1.1*guaranteedShare {
 		t.Errorf("repair had %.3f of the line", share)
+	}
+}
+
+// Each burst of readers is held for a moment, and the line is clear again when the next ping leaves.
+func TestBurstsOnALineWithRoomDoNotLiftTheRateBeyondIt(t *testing.T) {
+	const piece = 64 << 10
+	for _, mbit := range []float64{20, 50, 100} {
+		l := newSoundedLine(mbit, 50*time.Millisecond)
+		for tick := range 600 {
+			if l.now = l.now.Add(100 * time.Millisecond); tick%5 == 0 {
+				for range 3 {
+					l.Wait(l.now, Bulk)
+					l.Charge(l.now, Bulk, piece)
+					l.Observe(l.now, Flight{Bytes: piece, ReplyBytes: piece, Spread: time.Duration(piece / l.bytesPerSecond * float64(time.Second)), Held: true})
+				}
+			}
+			l.Sound(l.now, Sounding{Sent: 3, Lost: tick % 2})
+		}
+		if share := l.Rate(l.now) / l.bytesPerSecond; share < 0.9 || share > 1.01 {
+			t.Errorf("on %v Mbit/s the rate is %.3g times the line's", mbit, share)
+		}
+	}
+}
+
+func TestSlowProcessorsDoNotLeaveALineThrottled(t *testing.T) {
+	const piece = 64 << 10
+	l := newSoundedLine(20, 50*time.Millisecond)
+	play := func(ticks int, speed float64, o Sounding) float64 {
+		for range ticks {
+			l.now = l.now.Add(100 * time.Millisecond)
+			l.Charge(l.now, Bulk, piece/4)
+			l.Sound(l.now, o)
+			l.Observe(l.now, Flight{Bytes: piece, ReplyBytes: piece, Queued: o.Queued, Spread: time.Duration(piece / speed * float64(time.Second))})
+		}
+		return l.Rate(l.now) / l.bytesPerSecond
+	}
+	play(50, l.bytesPerSecond, Sounding{Sent: 3})
+	if kept := play(50, slowLine, Sounding{Queued: 30 * time.Millisecond, Sent: 3}); kept < 0.6 {
+		t.Errorf("while its callers are slow to read, the node keeps to %.2f of its line", kept)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	queuedCut, lostCut = 0.8, 0.5
 	// While replies wait and the line is clear, the ceiling rises by firstRise, and then by twice as much each time until it doubles.
 	firstRise = 0.02
+	// It rises only while inUse of it is being sent, so it stays within four times what the line has carried.
+	inUse = 0.5
 	// sendingMemory is about the time of two soundings.
 	sendingMemory = 250 * time.Millisecond
 	// A report of a queue is believed for queueMemory after a ping has met one. That is the time of a piece on the slowest line, twice over.
@@ -38,8 +40,10 @@ type Sounding struct {
 
 // A gauge is what a node has found out about its uplink by itself.
 type gauge struct {
-	wary    bool    // reports are believed only as far as soundings bear them out
-	ceiling float64 // in bytes a second; zero if the line is not being sounded
+	watch   Watch
+	ceiling float64   // the line's rate, in bytes a second; zero for none
+	reach   float64   // the most to which reports may lift that before the next sounding
+	timedAt time.Time // when flights last set it
 
 	sending DecayingSum // bytes
 	carried DecayingSum // the highest rate at which the node has sent without a queue
@@ -51,9 +55,9 @@ type gauge struct {
 }
 
 // bearsOut reports whether to believe a flight, while the line is held to some rate or to none.
-// Good news needs no witness, since it lifts no ceiling.
+// Good news needs no witness here, since soundings bound how far it lifts the rate.
 func (g *gauge) bearsOut(now time.Time, f Flight, rate float64) bool {
-	return !g.wary || now.Sub(g.queuedAt) < queueMemory || f.Queued < congestedQueue && f.speed() >= cmp.Or(rate, UsualUplink)
+	return g.watch == Unwatched || now.Sub(g.queuedAt) < queueMemory || f.Queued < congestedQueue && f.speed() >= cmp.Or(rate, UsualUplink)
 }
 
 // foundFull reports whether the ceiling comes from the line, and is no mere caution.
@@ -73,11 +77,12 @@ func (s *Shaper) Watch(w Watch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	g := &s.gauge
-	if g.wary = w != Unwatched; w == Sounded {
+	if w == Sounded {
 		g.ceiling = cmp.Or(g.ceiling, UsualUplink)
-	} else {
+	} else if w != g.watch {
 		g.ceiling = 0
 	}
+	g.watch = w
 }
 
 // Busy reports whether the node is sending enough to fill the slowest line, or has been holding replies back.
@@ -119,13 +124,20 @@ func (s *Shaper) Sound(now time.Time, o Sounding) {
 		g.lossAt = now
 	}
 	switch {
-	case g.ceiling == 0:
+	case g.watch != Sounded:
 	case lost:
 		s.lower(now, lostCut)
 	case g.fullRun >= standingSoundings:
 		s.lower(now, queuedCut)
+	case !full && g.ceiling < g.carried.Value(now, provenMemory): // whatever called for a cut has passed
+		g.ceiling = min(2*g.ceiling, g.carried.Value(now, provenMemory))
 	case !full && g.held:
 		s.raise(now)
+	}
+	if g.reach = g.ceiling; clear && g.foundFull(now) {
+		g.reach *= ceilingStep
+	} else if clear {
+		g.reach *= 2
 	}
 	g.held, g.before = false, g.rate(now)
 }
@@ -154,19 +166,24 @@ func (s *Shaper) lower(now time.Time, share float64) {
 	}
 }
 
-// raise lifts whichever limit is holding replies back from a line that has room. So no report can keep a clear line slow.
+// raise lifts a rate that is holding replies back from a line that has room. So no report can keep a clear line slow.
+// Any burst is held for a moment, which says nothing of the line. So the rate rises only while most of it is being used.
 func (s *Shaper) raise(now time.Time) {
-	g, rate := &s.gauge, s.rate(now)
-	rise := 1 + min(math.Ldexp(firstRise, min(g.clearRun, 8)), 1)
-	if s.measured == rate && g.clearRun >= standingSoundings {
-		s.measured *= rise
+	g := &s.gauge
+	if g.ceiling != s.rate(now) || min(g.rate(now), g.before) < inUse*g.ceiling {
+		g.clearRun = min(g.clearRun, standingSoundings)
+		return
 	}
-	if g.clearRun > 0 && !g.foundFull(now) { // slow start
+	rise := 1 + min(math.Ldexp(firstRise, min(g.clearRun, 8)), 1)
+	switch {
+	case now.Sub(g.timedAt) < attackMemory && now.Sub(g.cutAt) > attackMemory:
+		if g.clearRun < standingSoundings {
+			return
+		}
+	case g.clearRun > 0 && !g.foundFull(now): // slow start
 		rise = 2
 	}
-	if g.ceiling == rate {
-		g.ceiling *= rise
-	}
+	g.ceiling *= rise
 }
 
 // Measured returns what the line carries, while the node itself finds it full, and otherwise zero. No caller's word is in it.

@@ -10,10 +10,12 @@ import (
 
 // uplinkClasses say how a full uplink is shared. When readers queue at one member they queue at all,
 // and a refusal only costs them a round trip, so they may wait longer here than for a processor. The pieces of
-// one read leave together: by turns, every reader would wait as long as the last.
+// one read leave together: by turns, every reader would wait as long as the last. The weights put readers
+// first, so that while any wait, the rest have only the shares that the shaper guarantees them.
 var uplinkClasses = []Class{
-	Small:      {Weight: 64, Target: time.Second, MaxQueued: 1024},
-	Bulk:       {Weight: 16, Quantum: proof.MaxBlockBytes / 2, Target: time.Second, MaxQueued: 1024},
+	Small:      {Weight: 1 << 17, Target: time.Second, MaxQueued: 1024},
+	Fill:       {Weight: 4096, Target: time.Second, MaxQueued: 1024},
+	Bulk:       {Weight: 1024, Quantum: proof.MaxBlockBytes / 2, Target: time.Second, MaxQueued: 1024},
 	Exchange:   {Weight: 4, Target: 2 * time.Second, MaxQueued: 256},
 	Background: {Weight: 1, Target: 2 * time.Second, MaxQueued: 256},
 }
@@ -31,11 +33,13 @@ func ExpectedReply(request wire.Message) (_ Priority, bytes int) {
 		}
 	case *wire.Fetch:
 		return Small, proofBytes + min(int(m.MaxBytes), wire.PieceBytes)
-	case *wire.FetchBytes, *wire.Log, *wire.Locate, *wire.AskSample:
+	case *wire.FetchBytes, *wire.Log, *wire.Locate, *wire.Forward, *wire.Forwarded, *wire.AskSample:
 		return Small, proofBytes
+	case *wire.AskHosts:
+		return Small, 4 * proofBytes
 	case *wire.FetchPiece:
 		if m.ForCache {
-			return Small, wire.PieceBytes
+			return Fill, wire.PieceBytes
 		}
 		return Bulk, wire.PieceBytes
 	case *wire.FetchStaged, *wire.FetchPending, *wire.FetchPendingPiece:

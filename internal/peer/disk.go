@@ -15,10 +15,14 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
+// openFolder is replaced by tests.
+var openFolder = store.Open
+
 // openStore opens a peer's store, unless it holds the blocks of another network. The peer would
 // serve proofs that nobody here accepts, and could be evicted for that.
-func openStore(c *Config, reached store.Mark) (*store.Store, error) {
-	s, err := store.Open(home.StorePath(c.Dir), store.Options{MaxBytes: c.MaxDiskBytes, Reached: reached, Log: c.Log, KeepsSpare: true})
+func openStore(c *Config, o store.Options) (*store.Store, error) {
+	o.MaxBytes, o.Log, o.KeepsSpare = c.MaxDiskBytes, c.Log, true
+	s, err := openFolder(home.StorePath(c.Dir), o)
 	if err != nil {
 		return nil, err
 	}

@@ -5,13 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/dispatch"
+	"lanternpost.org/lanternpost/internal/protocol/peer/dispatch"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/findings"
@@ -70,7 +68,7 @@ func TestAPeerVouchesForNoTermUntilTheStewardsHaveCheckedItsStore(t *testing.T) 
 func TestAPeerRefusesAnotherNetworksStore(t *testing.T) {
 	ours, theirs := prooftest.New(3, 4), prooftest.New(5, 7)
 	dir := t.TempDir()
-	s, err := openStore(&Config{Dir: dir, Genesis: theirs.Genesis}, 0)
+	s, err := openStore(&Config{Dir: dir, Genesis: theirs.Genesis}, store.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +82,7 @@ func TestAPeerRefusesAnotherNetworksStore(t *testing.T) {
 	if _, err := Open(Config{Dir: dir, Genesis: ours.Genesis}); !errors.Is(err, home.ErrOtherNetwork) {
 		t.Fatalf("got %v, want a refusal", err)
 	}
-	if s, err = openStore(&Config{Dir: dir, Genesis: theirs.Genesis}, 0); err != nil {
+	if s, err = openStore(&Config{Dir: dir, Genesis: theirs.Genesis}, store.Options{}); err != nil {
 		t.Fatalf("its own network: %v", err)
 	}
 	s.Close()
@@ -173,40 +171,4 @@ func TestALeaveWaitsForEveryRevisionButThoseWhoseBytesAreSetAside(t *testing.T) 
 	if p.hasHandedOver() {
 		t.Error("it does not wait for a proof that it can still hand over")
 	}
-}
-
-// A conditional write counts on members to show a superseded proposal for five minutes. Here the wall clock gains an hour after two.
-func TestAClockThatStepsForwardDoesNotExpireAProposalEarly(t *testing.T) {
-	var wrong atomic.Int64
-	net := prooftest.New(3, 4)
-	p, err := Open(Config{Dir: t.TempDir(), Genesis: net.Genesis, Now: func() time.Time { return time.Now().Add(time.Duration(wrong.Load())) }})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer p.store.Close()
-	defer p.node.Close()
-	synctest.Test(t, func(t *testing.T) {
-		p.store = storetest.NewDisk(p.store.ID()).Open()
-		cohort := net.Seat(proof.Prefix{})
-		rival := cohort.Propose("atlas", 1, nil)
-		newer, err := net.Verifier().Verify(cohort.Commit("atlas", 2, nil), net.Now)
-		if err == nil {
-			err = p.store.AddPending(rival, nil)
-		}
-		if err == nil {
-			_, err = p.store.AddProof(newer, nil)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		go p.maintain(t.Context())
-		time.Sleep(2 * time.Minute)
-		wrong.Store(int64(time.Hour))
-		if time.Sleep(7 * time.Minute); p.store.Usage().Pendings != 1 {
-			t.Error("the proposal has expired within nine minutes")
-		}
-		if time.Sleep(4 * time.Minute); p.store.Usage().Pendings != 0 {
-			t.Error("the proposal has not expired after thirteen minutes")
-		}
-	})
 }

@@ -17,9 +17,12 @@ const guessPatience = 120 * time.Millisecond
 func (p *Peer) aim(g *wire.Guess) *wire.FetchPiece {
 	request := p.member.Aim(g)
 	if request == nil {
+		request = p.hot.Aim(g)
+	}
+	if request == nil {
 		return nil
 	}
-	if u := p.uplink(); u.Waiting > 0 && u.Time(u.Waiting+wire.PieceBytes) > guessPatience || p.hot.Crowded(g.Block, g.Revision) {
+	if u := p.uplink(); u.Waiting > 0 && u.Time(u.Waiting+wire.PieceBytes) > guessPatience || p.hot.Declines(g) {
 		p.node.Counters().Count(flow.GuessDeclined)
 		return nil
 	}

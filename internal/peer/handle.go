@@ -24,6 +24,22 @@ func (p *Peer) propose(from proof.Key, r *wire.Propose) wire.Message {
 	return reply
 }
 
+// bytesWithin is how long a proposal waits for bytes that it has overtaken. The largest block crosses 5 Mbit/s in that time.
+const bytesWithin = 2 * time.Second
+
+// awaitBytes spares a writer the round trip in which it would learn that its bytes have arrived.
+func (p *Peer) awaitBytes(r *wire.Propose) {
+	if arrived := p.protocol.Stage.Arrival(&r.Proposal); arrived != nil && len(r.Bytes) == 0 {
+		p.node.Aside(func() {
+			select {
+			case <-arrived:
+			case <-time.After(bytesWithin):
+			case <-p.running.Done():
+			}
+		})
+	}
+}
+
 // holdVote delays the vote on a block that writers race for, so that lower proposals which are on their way can still get one.
 func (p *Peer) holdVote(r *wire.Propose) {
 	if r.Reserved != nil {
@@ -40,16 +56,29 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	member := func(m wire.Message) wire.Message { return p.protocol.Handle(from, m) }
 	switch r := request.(type) {
 	case *wire.Propose:
+		p.awaitBytes(r)
 		reply = p.propose(from, r)
 	case *wire.Publish:
 		reply = p.checked(from, r, &r.Proof.Proposal.Bid)
+		if rpc.Is[*wire.Ack](reply) {
+			p.hot.Published(&r.Proof.Proposal)
+		}
+	case *wire.Locate:
+		reply = member(r)
+		if located, ok := reply.(*wire.Located); ok {
+			p.hot.Locate(r, located)
+		}
 	case *wire.Query:
 		reply = p.hot.Query(r, member)
-		if head, ok := reply.(*wire.Head); ok && head.Size > wire.PieceBytes {
+		if head, ok := reply.(*wire.Head); ok {
 			head.Uplink = p.uplink()
 		}
 	case *wire.FetchPiece:
 		reply = p.hot.FetchPiece(r)
+		if shared, ok := reply.(*wire.Piece); ok {
+			piece := *shared
+			piece.Uplink, reply = p.uplink(), &piece
+		}
 	case *wire.Draft:
 		reply = member(r)
 		if f, failed := reply.(*wire.Failure); failed && f.Reason == wire.ErrBusy {
@@ -60,6 +89,8 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	case *wire.Recruit:
 		reply = p.hot.Recruit(from, r)
 	case *wire.Reserve:
+		reply = p.checked(from, r, &r.Reservation.Bid)
+	case *wire.Clearance:
 		reply = p.checked(from, r, &r.Reservation.Bid)
 	default:
 		reply = p.protocol.Handle(from, request)
@@ -98,5 +129,5 @@ func (p *Peer) redundant(request wire.Message) bool {
 	case *wire.Certify:
 		return true // it earns no credit, which its write has done
 	}
-	return p.protocol.Stage.Has(request) || rpc.Is[*wire.Reserve](request) // which leaves no trace in the store
+	return p.protocol.Stage.Has(request) || rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Clearance](request) // which leave no trace in the store
 }

@@ -13,7 +13,6 @@ import (
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/storage/home"
-	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -32,6 +31,7 @@ func (o *owed) Code(c *codec.Coder) { codec.List(c, (*[]proof.Prefix)(o), maxOwe
 // Leave gives up the peer's seats, and returns once their new terms are open and others have proved that they hold
 // everything that it held. If its store has lost sight of anything, the error is [ErrUnaccounted]. Run must be running.
 func (p *Peer) Leave(ctx context.Context) error {
+	p.leaving.Store(true)
 	began := p.store.ID()
 	var cohorts owed
 	file, err := os.ReadFile(home.LeavingPath(p.config.Dir))
@@ -80,7 +80,7 @@ func (p *Peer) noteCohorts(cohorts owed, save, warned bool) (_ owed, unsaved boo
 
 // isEmpty reports whether the peer has no seat, no revision and no vote left, but for those that its disk would not remove.
 func (p *Peer) isEmpty() bool {
-	return p.agent.Left() && len(p.member.Routes()) == 0 && (p.hasHandedOver() || p.protocol.Repairer.HasClearedAll())
+	return p.store.Fault() == nil && p.agent.Left() && len(p.member.Routes()) == 0 && (p.hasHandedOver() || p.protocol.Repairer.HasClearedAll())
 }
 
 // hasHandedOver reports whether the store has no revision and no vote left.
@@ -109,8 +109,7 @@ func (p *Peer) account(began proof.StoreID) error {
 	var doubts []string
 	doubt := func(format string, args ...any) { doubts = append(doubts, fmt.Sprintf(format, args...)) }
 	dir, id := home.StorePath(p.config.Dir), p.store.ID()
-	// A failed sync loses only what was never acknowledged, and leaves it in the index.
-	if err := p.store.Sync(); err != nil && !(errors.Is(err, seglog.ErrSync) && p.protocol.Repairer.HasClearedAll()) {
+	if err := p.store.Sync(); err != nil {
 		doubt("%s cannot be used: %v", dir, err)
 	}
 	const remedy = "if the disk that had it still exists, put it back, start the peer and leave again"

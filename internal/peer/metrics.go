@@ -11,10 +11,26 @@ import (
 
 type metrics struct {
 	requests, failures [wire.Classes]prometheus.Counter
+
+	prometheus.Registerer
+	registered []prometheus.Collector
+}
+
+func (m *metrics) MustRegister(collectors ...prometheus.Collector) {
+	m.Registerer.MustRegister(collectors...)
+	m.registered = append(m.registered, collectors...)
+}
+
+// unregister makes way for the metrics of the next start.
+func (m *metrics) unregister() {
+	for _, c := range m.registered {
+		m.Unregister(c)
+	}
 }
 
 func newMetrics(p *Peer) *metrics {
-	f := promauto.With(prometheus.WrapRegistererWithPrefix("lanternpost_peer_", p.config.Metrics))
+	m := &metrics{Registerer: prometheus.WrapRegistererWithPrefix("lanternpost_peer_", p.config.Metrics)}
+	f := promauto.With(m)
 	gauge := func(name, help string, value func() int) {
 		f.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
@@ -29,6 +45,7 @@ func newMetrics(p *Peer) *metrics {
 	gauge("repair_deferred", "Revisions whose bytes are left to a member that is away and expected back.", func() int {
 		return int(p.repairer.Backlog().Deferred)
 	})
+	gauge("spare_cohorts", "Stuck cohorts for which the peer keeps a spare copy.", func() int { return len(p.repairer.Hosted()) })
 	gauge("unstamped_revisions", "Revisions whose proofs are still to stamp.", func() int { return int(p.store.Usage().Unstamped) })
 	gauge("findings", "Distinct findings on record.", func() int { return len(p.findings.List()) })
 	gauge("connections", "Open connections.", func() int { return p.node.Traffic().Connections })
@@ -38,7 +55,6 @@ func newMetrics(p *Peer) *metrics {
 		f.NewCounterFunc(options, func() float64 { return float64(p.node.Counters()[cause].Load()) })
 	}
 
-	m := new(metrics)
 	for class := range wire.Classes {
 		opts := func(name, help string) prometheus.CounterOpts {
 			return prometheus.CounterOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"class": class.String()}}

@@ -15,16 +15,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/internal/base/release"
 	"lanternpost.org/lanternpost/internal/base/uptime"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/peer/hot"
-	"lanternpost.org/lanternpost/internal/protocol/cohort"
-	"lanternpost.org/lanternpost/internal/protocol/directory"
-	"lanternpost.org/lanternpost/internal/protocol/dispatch"
-	"lanternpost.org/lanternpost/internal/protocol/membership"
-	"lanternpost.org/lanternpost/internal/protocol/pass"
-	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/protocol/common/directory"
+	"lanternpost.org/lanternpost/internal/protocol/common/pass"
+	"lanternpost.org/lanternpost/internal/protocol/peer/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/peer/dispatch"
+	"lanternpost.org/lanternpost/internal/protocol/peer/membership"
+	"lanternpost.org/lanternpost/internal/protocol/peer/repair"
 	"lanternpost.org/lanternpost/internal/storage/findingsfile"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/storage/routefile"
@@ -51,16 +52,19 @@ type Config struct {
 	MaxDiskBytes      int64 // zero for no limit
 	MaxBytesPerSecond int64 // zero for no limit
 
+	Damage []string // that the caller has found in the home, and got over; the peer reports it
+
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 
 	// The rest lets the lab turn the shipped peer into a liar, or put it behind a bad link.
-	VotingKey proof.Secret
-	Now       func() time.Time
+	NewVotingKey func() proof.Secret // called at each start
+	Now          func() time.Time
 	// NoCaches sets [hot.Config.Disabled], which says what that is for.
 	NoCaches    bool
 	WrapHandler func(rpc.Handler) rpc.Handler
 	WrapCaller  func(rpc.Caller) rpc.Caller
+	Watcher     dispatch.Watcher
 }
 
 // provenMemory is how many proofs a peer remembers having checked. It needs
@@ -73,6 +77,9 @@ type Peer struct {
 	identity   proof.Secret
 	verifier   *proof.Verifier
 	store      *store.Store
+	disks      mounts.Points // on the way to the store
+	rest       time.Duration // for which it only reads the store, if it does
+	leaving    atomic.Bool
 	markLost   bool // the home cannot tell whether the store was opened from a backup
 	findings   *findingsfile.File
 	node       *transport.Node
@@ -95,9 +102,13 @@ type Peer struct {
 }
 
 // Open opens a peer's folder and sockets. Run must follow, and closes them.
-func Open(c Config) (_ *Peer, err error) {
+func Open(c Config) (*Peer, error) { return new(lineage).open(c, 0) }
+
+// open opens the next peer of a lineage. Given a rest, it only reads its store, and ends after that long.
+func (l *lineage) open(c Config, rest time.Duration) (_ *Peer, err error) {
 	c.fillDefaults()
 	p := &Peer{
+		rest:       rest,
 		config:     c,
 		verifier:   proof.NewVerifier(c.Genesis, provenMemory),
 		pacer:      flow.NewPacer(c.MaxBytesPerSecond),
@@ -109,17 +120,22 @@ func Open(c Config) (_ *Peer, err error) {
 			return nil, err
 		}
 	}
-	if p.identity, err = home.Identity(c.Dir); err != nil {
-		return nil, err
+	if l.identity.IsZero() { // a home that has gone must not make another peer of it
+		if l.identity, err = home.Identity(c.Dir); err != nil {
+			return nil, err
+		}
 	}
+	p.identity = l.identity
 	p.councils = home.OpenSuccessions(c.Dir, p.verifier)
 	if p.witness, err = home.OpenWitness(c.Dir, p.verifier); err != nil {
 		return nil, err
 	}
 	noted := readMark(c.Dir)
-	if p.store, err = openStore(&c, noted.least); err != nil {
+	if p.store, err = openStore(&c, store.Options{Reached: noted.least, After: l.trail, ReadOnly: rest > 0}); err != nil {
 		return nil, err
 	}
+	l.follow(p)
+	p.disks = mounts.Of(home.StorePath(c.Dir))
 	p.markLost = p.store.OpenedAt() < noted.most && noted.least < noted.most
 	assembled := make(chan struct{})
 	defer close(assembled)
@@ -130,7 +146,7 @@ func Open(c Config) (_ *Peer, err error) {
 		Landmarks: p.landmarks,
 		Knows:     p.knows, Redundant: p.redundant,
 		Aim: p.aim, Await: func(r *wire.FetchPiece, resume func()) bool { return p.hot.Await(r, resume) },
-		Crowded: func(m wire.Message) bool { return p.hot.NamesCaches(m) },
+		Crowded: func(m wire.Message) bool { return p.hot.Withholds(m) },
 		Honours: func(from proof.Key, at netip.Addr, encoded []byte) time.Time {
 			return pass.Check(p.verifier, from, at, encoded)
 		},
@@ -149,6 +165,9 @@ func Open(c Config) (_ *Peer, err error) {
 	if p.markLost {
 		p.reportDisk("its note of how far its store had got was damaged")
 	}
+	for _, detail := range c.Damage {
+		p.reportDisk(detail)
+	}
 	return p, nil
 }
 
@@ -159,8 +178,8 @@ func (c *Config) fillDefaults() {
 	if c.Metrics == nil {
 		c.Metrics = prometheus.NewRegistry()
 	}
-	if c.VotingKey.IsZero() {
-		c.VotingKey = proof.NewSecret()
+	if c.NewVotingKey == nil {
+		c.NewVotingKey = proof.NewSecret
 	}
 	if c.Now == nil {
 		c.Now = time.Now
@@ -177,10 +196,11 @@ func (c *Config) fillDefaults() {
 func (p *Peer) assemble(invitation *record.Token) {
 	c := &p.config
 	p.protocol = dispatch.New(dispatch.Config{
-		Identity: p.identity, VotingKey: c.VotingKey, Invitation: invitation, CapacityBytes: p.capacity, Addrs: p.node.Addrs,
+		Identity: p.identity, VotingKey: c.NewVotingKey(), Invitation: invitation, CapacityBytes: p.claim, Addrs: p.node.Addrs,
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
 		AsStranger: p.asStranger, SaveFindings: p.syncFindings, SaveEpochs: p.saveWitness, Release: release.Name(), MarkLost: p.markLost,
+		Watcher: c.Watcher,
 		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
 			return p.saveRoutes(&savedRoutes{routes, *saved})
 		},
@@ -231,6 +251,9 @@ func (p *Peer) asStranger(own rpc.Link, withPass bool, audit func(rpc.Link)) {
 // ID returns the peer's lasting identity.
 func (p *Peer) ID() proof.Key { return p.identity.Key() }
 
+// Admitted reports whether the peer is known to need no invitation any more.
+func (p *Peer) Admitted() bool { return p.agent.Admitted() }
+
 // LimitUplink changes the bytes a second that the peer may send. Zero lifts the limit.
 func (p *Peer) LimitUplink(bytesPerSecond int64) { p.node.LimitUplink(bytesPerSecond) }
 
@@ -238,7 +261,7 @@ func (p *Peer) LimitUplink(bytesPerSecond int64) { p.node.LimitUplink(bytesPerSe
 func (p *Peer) Store() *store.Store { return p.store }
 
 // Run serves until ctx is done, and its cohorts can do without the peer, then stops cleanly. It returns sooner only if
-// the ledger will not admit the peer, or the network has outgrown this program.
+// the ledger will not admit the peer, or the network has outgrown this program, or with [ErrStartAnew].
 func (p *Peer) Run(ctx context.Context) error {
 	p.config.Log.Info("peer started", "id", p.ID(), "addrs", p.node.Addrs(), "revisions", p.store.Usage().Revisions)
 	running, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -248,20 +271,22 @@ func (p *Peer) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.maintain(running) })
 	tasks.Go(func() { p.watchHealth(running) })
+	var anew bool
 	tasks.Go(func() {
-		select {
-		case <-ctx.Done():
-			p.depart(running)
-			cancel()
-		case <-running.Done():
-		}
+		anew = p.awaitEnd(ctx, running)
+		cancel()
 	})
 	var err error
 	rpc.Run(running, p.caller, func(task rpc.Task) { err = p.protocol.Run(task) })
 	cancel()
 	tasks.Wait()
 	defer p.hot.Close() // once no handler is running
-	return errors.Join(err, p.member.Stop(), p.node.Close(), p.findings.Sync(), p.store.Close())
+	defer p.metrics.unregister()
+	err = errors.Join(err, p.member.Stop(), p.node.Close(), p.findings.Sync(), p.store.Close())
+	if anew {
+		return ErrStartAnew // whatever else has failed, the next start will meet again
+	}
+	return err
 }
 
 // depart waits until the peer's cohorts can do without it. The whole stop may take two heartbeats, and closing needs a part of that.
@@ -286,11 +311,11 @@ func (p *Peer) maintain(ctx context.Context) {
 			return
 		}
 		p.hot.Sweep()
-		p.line.sample(p.node.LineSpeed())
+		p.meterLine()
 		p.protocol.Stage.Sweep()
 		p.keepWitness()
 		err := p.store.Maintain(date.Add(time.Since(began)))
-		if err != nil && !failing {
+		if err != nil && !failing && p.rest == 0 && p.store.Fault() == nil {
 			p.config.Log.Error("store upkeep fails", "err", err)
 		}
 		failing = err != nil
@@ -321,11 +346,7 @@ func (p *Peer) landmarks() []proof.Contact {
 	if p.known.Load() == nil {
 		return nil
 	}
-	landmarks := p.agent.Known()
-	for _, steward := range p.verifier.Council() {
-		landmarks = append(landmarks, steward.Contact)
-	}
-	return landmarks
+	return p.agent.Landmarks()
 }
 
 // acquaintances returns the peers in this one's routes and directory, in a random order.

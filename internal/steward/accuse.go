@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/steward/audit"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/council"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/steward/epochlog"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -14,10 +14,11 @@ import (
 )
 
 func (s *steward) fetchBridges(from proof.Key, m *wire.FetchBridges) (*wire.Bridges, error) {
-	if !s.isPeer(from) {
+	switch {
+	case len(m.Epochs) <= wire.BridgesOfAProof: // which costs about as much as to serve a volume
+	case !s.isPeer(from):
 		return nil, errNotAPeer
-	}
-	if !s.bridgers.Take(time.Now(), from) {
+	case !s.bridgers.Take(time.Now(), from):
 		return nil, errTooOften
 	}
 	var all record.EpochLog

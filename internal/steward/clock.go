@@ -1,13 +1,11 @@
 package steward
 
 import (
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
-	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -37,22 +35,6 @@ func (s *steward) showClock() error {
 	}
 	s.Log.Info("telling the ledger what this steward's clock shows", "time", shows.UTC())
 	return s.attest(due)
-}
-
-// checkExpiry turns away an invitation that has expired by this steward's clock. The ledger's own time stands still
-// while a leap is held back, as after a long outage. It is no final refusal, since this clock may be the wrong one.
-func (s *steward) checkExpiry(body record.Body) error {
-	var admission *record.Admission
-	switch b := body.(type) {
-	case *record.Enrol:
-		admission = b.Admission
-	case *record.Register:
-		admission = b.Admission
-	}
-	if admission == nil || admission.Invitation.Expires == 0 || admission.Invitation.Expires > proof.At(s.Now()) {
-		return nil
-	}
-	return fmt.Errorf("%w: by this steward's clock the invitation expired at %v", wire.ErrBusy, admission.Invitation.Expires.Std().UTC())
 }
 
 // peerClocks is what the peers' clocks have shown since this steward's own leapt ahead.

@@ -12,7 +12,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/slow"
 	peerd "lanternpost.org/lanternpost/internal/peer"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -182,6 +182,7 @@ func TestARetiringStewardCannotCutThePeersOffFromTheCouncil(t *testing.T) {
 
 // runRealPeers starts the founding peers, and returns a client that has saved the block "letter".
 func (n *network) runRealPeers() *client.Client {
+	n.needPeers()
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	for range n.genesis.FoundingPeers {
@@ -294,6 +295,7 @@ func TestReadsGoOnWithoutStewardsAfterStewardsAreReplaced(t *testing.T) {
 }
 
 func TestNominateCountsNewcomersThatRunAndNoAddressThatItCannotTry(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := newNetwork(t)
 	n.start(n.stewards...)
 	check := func(next proof.Council) error {

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
 	"runtime"
@@ -17,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/headroom"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -30,6 +33,10 @@ type child struct {
 	Dir     string
 	Genesis *proof.Genesis
 	Listen  []string
+
+	CheckpointBytes int
+	Logs            bool // as a daemon does, to its standard output
+	WithoutPeers    bool
 }
 
 func TestMain(m *testing.M) {
@@ -45,7 +52,12 @@ func TestMain(m *testing.M) {
 	var c child
 	err := json.Unmarshal([]byte(os.Getenv(childVariable)), &c)
 	if err == nil {
-		err = steward.Run(context.Background(), steward.Config{Dir: c.Dir, Genesis: c.Genesis, Listen: c.Listen, CheckpointBytes: oftenBytes})
+		config := steward.Config{Dir: c.Dir, Genesis: c.Genesis, Listen: c.Listen, CheckpointBytes: c.CheckpointBytes, WithoutPeers: c.WithoutPeers}
+		if c.Logs {
+			headroom.Keep()
+			config.Log = slog.New(slog.NewJSONHandler(os.Stdout, nil))
+		}
+		err = steward.Run(context.Background(), config)
 	}
 	fmt.Fprintln(os.Stderr, "steward:", err)
 	os.Exit(1)
@@ -53,9 +65,13 @@ func TestMain(m *testing.M) {
 
 // spawn starts a steward in a process of its own, which stop kills.
 func (n *network) spawn(d *daemon) *os.Process {
-	told, err := json.Marshal(child{d.config.Dir, n.genesis, d.config.Listen})
+	return n.spawnAs(exec.Command(os.Args[0]), d, oftenBytes)
+}
+
+// spawnAs is spawn, by a command that runs this test's program.
+func (n *network) spawnAs(cmd *exec.Cmd, d *daemon, checkpointBytes int) *os.Process {
+	told, err := json.Marshal(child{d.config.Dir, n.genesis, d.config.Listen, checkpointBytes, cmd.Stdout != nil, !n.needsPeers.Load()})
 	n.must(err)
-	cmd := exec.Command(os.Args[0])
 	cmd.Env, cmd.Stderr = append(os.Environ(), childVariable+"="+string(told)), os.Stderr
 	_, err = cmd.StdinPipe()
 	n.must(err)
@@ -66,6 +82,7 @@ func (n *network) spawn(d *daemon) *os.Process {
 }
 
 func TestNothingConfirmedIsLostWhenAllStewardsAreKilledUnderLoad(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1 << 20})
@@ -126,6 +143,7 @@ func TestNothingConfirmedIsLostWhenAllStewardsAreKilledUnderLoad(t *testing.T) {
 }
 
 func TestStewardPausedUntilItsBlocksArePrunedComesBack(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.checkpointOften()

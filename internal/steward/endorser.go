@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -27,7 +27,7 @@ const (
 
 // An endorser signs the epochs that the ledger makes, and gathers a quorum on each.
 // It signs only what an agreed block has made. What keeps a forgetful quorum from
-// agreeing on a second history is in witness.go.
+// agreeing on a second history is in peer_testimony.go.
 type endorser struct {
 	identity proof.Secret
 	verifier *proof.Verifier

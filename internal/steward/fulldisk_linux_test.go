@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 )

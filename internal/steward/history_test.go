@@ -70,6 +70,7 @@ func (n *network) backUp(d *daemon) string {
 }
 
 func TestStewardsWhoAllForgetSignNoEpochAgain(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	for disk, complaint := range map[string]string{"key alone": "has no ledger", "old backup": "older than an epoch that others hold"} {
 		t.Run(disk, func(t *testing.T) {
@@ -137,6 +138,7 @@ func TestStewardsWhoAllForgetSignNoEpochAgain(t *testing.T) {
 }
 
 func TestTwoEpochsOfOneNumberAreKeptAndShown(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	d := n.stewards[0]
@@ -162,6 +164,7 @@ func TestTwoEpochsOfOneNumberAreKeptAndShown(t *testing.T) {
 }
 
 func TestRotationGoesOnWhateverTheClocksShow(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	n := newNetwork(t)
@@ -234,6 +237,7 @@ func TestRotationGoesOnWhateverTheClocksShow(t *testing.T) {
 var flips = flag.Int("flips", 0, "how many bits to flip at random, one at a time, in a steward's files")
 
 func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.checkpointOften()
@@ -301,6 +305,7 @@ func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
 // The ledger stands still while the liar fills an honest steward's queue, so only the order in that queue counts, and no clock.
 // The liar and a later owner use an invitation that admits one collection, which shows who came first.
 func TestOneStewardCannotFillAnothersShareOfTheBlocks(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	liar, honest := n.stewards[0], n.stewards[1]
@@ -470,9 +475,20 @@ func (s startSpy) Go(to proof.Contact, request wire.Message, timeout time.Durati
 // The stewards return from a long outage, and the peers have yet to bear their clocks out.
 func TestAnExpiredInvitationAdmitsNobodyWhileALeapIsHeldBack(t *testing.T) {
 	t.Parallel()
+	handInAfterALeap(t, 0)
+}
+
+func TestOneStewardCannotHandInAnInvitationThatExpiredInAnOutage(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	handInAfterALeap(t, 1)
+}
+
+// handInAfterALeap gives an expired invitation to the first steward. So many, from the first on, ignore the leap.
+func handInAfterALeap(t *testing.T, liars int) {
 	n := newNetwork(t)
 	var skew atomic.Int64
-	for _, d := range n.stewards {
+	for _, d := range n.stewards[liars:] {
 		d.config.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
 	}
 	n.start(n.stewards...)
@@ -483,7 +499,10 @@ func TestAnExpiredInvitationAdmitsNobodyWhileALeapIsHeldBack(t *testing.T) {
 	offer := record.Offer{For: record.ForCollections, Uses: 1, Expires: proof.At(time.Now().Add(time.Hour))}
 	token, owner := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), offer), proof.NewSecret()
 	skew.Store(int64(30 * 24 * time.Hour))
-	if n.submit(n.stewards[0], owner, &record.Register{Admission: token.Admit(owner.Key())}) == nil {
-		t.Error("the collection was admitted")
+	plain := record.Register{Admission: token.Admit(owner.Key())}
+	for _, body := range []record.Body{&record.Amend{Collection: owner.Key(), Register: plain}, &plain} {
+		if n.submit(n.stewards[0], owner, body) == nil {
+			t.Fatalf("the collection was admitted by a %T", body)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -61,12 +62,31 @@ func (n *network) growToSeven() []*daemon {
 
 // runPeer runs a real peer until the test ends.
 func (n *network) runPeer(dir string, g *proof.Genesis) *peerd.Peer {
+	p, _ := n.runPeerUntil(dir, g)
+	return p
+}
+
+func (n *network) runPeerUntil(dir string, g *proof.Genesis) (p *peerd.Peer, stop func()) {
+	n.needPeers()
 	p, err := peerd.Open(peerd.Config{Dir: dir, Genesis: g, Listen: []string{"/ip4/127.0.0.1/tcp/0"}, Invitation: n.token.String()})
 	n.must(err)
-	ended := make(chan error)
-	go func() { ended <- p.Run(n.Context()) }()
-	n.Cleanup(func() { <-ended })
-	return p
+	ctx, cancel := context.WithCancel(n.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = p.Run(ctx) })
+	stop = func() { cancel(); running.Wait() }
+	n.Cleanup(stop)
+	return p, stop
+}
+
+// pass has two blocks made, and no epoch.
+func (n *network) pass(d *daemon, serial uint64) {
+	tx := record.SignSerial(n.genesis.Network, d.identity, serial, &record.Vote{Motion: record.Motion{Action: record.AddInviter}, Withdraw: true})
+	n.eventually("make a block", func() error {
+		if _, err := call[*wire.Done](n.client, d, &wire.Submit{Tx: *tx, Wait: true}); !errors.Is(err, wire.ErrMissing) {
+			return err
+		}
+		return nil
+	})
 }
 
 func (n *network) awaitWait(d *daemon, want wire.Wait) {
@@ -129,6 +149,7 @@ func TestASecondHistoryStopsWhenAPeerShowsTheLaterCouncil(t *testing.T) {
 		d.config.Dir, d.config.Genesis = t.TempDir(), &current
 		n.must(home.SetIdentity(d.config.Dir, d.identity))
 	}
+	n.needsPeers.Store(false) // the true history has admitted none
 	n.start(n.stewards...)
 	insist[*wire.Collections](n, n.client, founders[0], &wire.FetchCollection{Owner: owner})
 }
@@ -198,8 +219,8 @@ func (n *network) outrun(founders, newcomers []*daemon, checkpointBytes int) {
 		d.config.CheckpointBytes = checkpointBytes
 	}
 	n.start(founders...)
-	for i := range byte(60) { // each takes two blocks, and no epoch
-		n.commit(founders[0], n.inviter, &record.Cancel{Invitation: proof.Hash{i}})
+	for i := range uint64(60) {
+		n.pass(founders[0], i+1)
 	}
 	n.launch(newcomers...)
 	for _, d := range newcomers {
@@ -230,8 +251,8 @@ func TestStewardsThatKeepRunningReportASecondHistory(t *testing.T) {
 		}
 	}
 	n.start(founders...)
-	for i := range byte(10) {
-		n.commit(founders[0], n.inviter, &record.Cancel{Invitation: proof.Hash{i}})
+	for i := range uint64(10) {
+		n.pass(founders[0], i+1)
 	}
 	mended.Store(true)
 	for _, d := range newcomers {

@@ -1,102 +1,77 @@
 package steward
 
 import (
-	"slices"
 	"sync/atomic"
-	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Peers bear witness only to epochs; see witness.go. A cancellation or a carried motion makes none, and nobody would
-// repeat it if the stewards came back from backups. So after such a decision a steward has an epoch made, and lodges that with peers.
+// After a cold start the stewards hear half of the peers; see peer_testimony.go. This is the other quorum. An operator's
+// decision is reported as done only once two thirds of the peers have saved what would give an older ledger away.
 
-// A lodging says how far that has got, in numbers of epochs.
+// A lodging is the decision, if any, that too few peers hold yet. A later one takes its place, since it vouches for both.
 type lodging struct {
-	due   atomic.Uint64 // the first that vouches for the last decision
-	tried atomic.Uint64 // what was due at the last attempt that has ended
-	ended signal
-	wake  signal
+	// due is the first epoch that vouches for the decision. It is zero for a change of council, which vouches for itself.
+	due  atomic.Pointer[proof.Term]
+	wake signal
 }
 
-// mayDecide reports whether a transaction is of a kind that needs lodging. A new council
-// has an epoch of its own, and a raise of the level must not be hurried, so it is lodged only once it has taken effect.
-func mayDecide(body record.Body) bool {
-	if vote, ok := body.(*record.Vote); ok {
-		return vote.Motion.Action != record.Nominate && vote.Motion.Action != record.RaiseLevel
-	}
-	return body.Kind() == record.KindCancel
-}
-
-// note is told of a transaction that the ledger has just accepted.
-func (g *lodging) note(l *ledger.State, body record.Body) {
-	if !mayDecide(body) {
-		return
-	}
-	if vote, ok := body.(*record.Vote); !ok || !slices.ContainsFunc(l.Motions(), func(m record.OpenMotion) bool { return m.ID() == vote.Motion.ID() }) {
-		g.due.Store(uint64(l.Status().Epoch) + 1)
-	}
-}
-
-// noteRise is told of the ledger's levels when one has just come into force. In an idle network, its first epoch would never be made.
-func (g *lodging) noteRise(levels record.Levels) {
-	g.due.Store(uint64(levels.From))
+func (g *lodging) require(epoch proof.Term) {
+	g.due.Store(&epoch)
 	g.wake.raise()
 }
 
-// keepLodged tries once in a lease, for as long as the last decision is not lodged.
+// note is told of a block before anybody can read what it has done.
+func (g *lodging) note(l *ledger.State, o *ledger.Outcome) {
+	switch {
+	case o.Succession != nil: // its epoch would have to wait for the newcomers
+		g.require(0)
+	case o.Decides && o.Epoch != nil:
+		g.require(o.Epoch.Number)
+	case o.Decides:
+		g.require(l.Status().Epoch + 1)
+	}
+}
+
+// keepLodged tries once in a heartbeat, for as long as the last decision is not lodged.
 func (s *steward) keepLodged() {
 	g := &s.lodging
-	var lodged uint64
-	var retryAt time.Time
 	for running := true; running; {
 		wake := g.wake.next()
-		if due := g.due.Load(); due != lodged && s.replica.caughtUp.Load() && (due != g.tried.Load() || time.Now().After(retryAt)) {
-			if s.seat() < 0 || s.lodge(proof.Term(due)) {
-				lodged = due
-			}
-			retryAt = time.Now().Add(s.timing.Lease.Std())
-			g.tried.Store(due)
-			g.ended.raise()
+		if due := g.due.Load(); due != nil && s.replica.caughtUp.Load() && s.lodge(*due) {
+			g.due.CompareAndSwap(due, nil)
 		}
 		running = s.await(wake, s.timing.Heartbeat.Std())
 	}
 }
 
-// lodge shows some peers an epoch no older than due, and reports whether most of them have taken it.
+// lodge shows a sample of the witnesses the changes of council and an epoch no older than due, and reports whether two thirds of them have saved those.
+// Any half of the witnesses then has some who hold them: certainly if the sample is all of them, and otherwise very likely; see journal/one-history.md.
 func (s *steward) lodge(due proof.Term) bool {
-	peers := s.somePeers(false)
+	peers := s.somePeers((*ledger.State).Witnesses)
 	if len(peers) == 0 {
 		return false
 	}
-	newest := func() proof.Term { return ledger.Query(s.read, (*ledger.State).Status).Epoch }
-	// A steward that is catching up may have yet to see a raise, or the epoch that another has had made.
-	if newest() < due && s.engine.Sync(s.ctx) != nil {
-		return false
-	}
-	if newest() < due {
-		if ledger.Query(s.read, (*ledger.State).Levels).Next != 0 {
-			return false // an epoch would bring the raise nearer, so this waits for one that is made anyway
-		}
-		// A stamp makes an epoch at every level. This root is that of no proof.
-		if err := s.attest(&record.Stamps{Root: proof.Digest("lanternpost/lodge")}); err != nil || newest() < due {
+	request := &wire.ShowCouncil{Successions: ledger.Query(s.read, (*ledger.State).Successions)}
+	if due > 0 {
+		if !s.reachEpoch(due) {
 			return false
 		}
-	}
-	epoch, err := s.signedEpoch(newest())
-	if err != nil {
-		return false
+		epoch, err := s.signedEpoch(s.newestEpoch())
+		if err != nil {
+			return false
+		}
+		request.Witnessed = wire.Witnessed{epoch}
 	}
 	link, timeout, taken := rpc.NewLink(s.ctx, s.caller), s.timing.Heartbeat.Std(), 0
-	request := &wire.ShowCouncil{Witnessed: wire.Witnessed{epoch}}
 	for _, peer := range peers {
 		link.Ask(peer, request, timeout)
 	}
-	for until := link.Now().Add(timeout); 2*taken <= len(peers) && link.Waiting() > 0; {
+	for until := link.Now().Add(timeout); 3*taken < 2*len(peers) && link.Waiting() > 0; {
 		a, ok := link.Next(until)
 		if !ok {
 			break
@@ -105,19 +80,21 @@ func (s *steward) lodge(due proof.Term) bool {
 			taken++
 		}
 	}
-	return 2*taken > len(peers)
+	return 3*taken >= 2*len(peers)
 }
 
-// awaitLodging waits for one attempt to lodge the last decision, or for a deadline. The decision stands either way.
-func (s *steward) awaitLodging(until time.Time) {
-	g := &s.lodging
-	for due := g.due.Load(); ; {
-		ended := g.ended.next()
-		if g.tried.Load() >= due || !time.Now().Before(until) {
-			return
-		}
-		if g.wake.raise(); !s.await(ended, time.Until(until)) {
-			return
-		}
+func (s *steward) newestEpoch() proof.Term { return ledger.Query(s.read, (*ledger.State).Status).Epoch }
+
+// reachEpoch reports whether the ledger has made an epoch. Below level 7 a decision makes none, so this asks for one, by a stamp of no proof.
+func (s *steward) reachEpoch(due proof.Term) bool {
+	// It may have yet to see the epoch that another steward has asked for, or a raise, which an epoch would bring nearer.
+	if s.newestEpoch() < due && s.engine.Sync(s.ctx) == nil && s.newestEpoch() < due && ledger.Query(s.read, (*ledger.State).Levels).Next == 0 {
+		_ = s.attest(&record.Stamps{Root: proof.Digest("lanternpost/lodge")})
 	}
+	return s.newestEpoch() >= due
+}
+
+// unwitnessed reports whether the last decision has yet to be lodged. With no peers it needs no witness, since a cold start then waits for the operator.
+func (s *steward) unwitnessed() bool {
+	return s.lodging.due.Load() != nil && len(ledger.Query(s.read, (*ledger.State).Witnesses)) > 0
 }

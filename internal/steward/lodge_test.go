@@ -2,14 +2,17 @@ package steward_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
 	peerd "lanternpost.org/lanternpost/internal/peer"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -17,10 +20,10 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// One peer runs, which is too few for a cohort, so nothing else makes an epoch. The stewards stop as soon as one has confirmed the decision.
+// One peer runs, which is too few for a cohort, so nothing else makes an epoch. The stewards stop as soon as the decision may be reported as done.
 func TestAPeerGivesAwayBackupsFromBeforeAnOperatorsDecision(t *testing.T) {
 	slow.Test(t)
-	byInviter := func(n *network, id proof.Hash) { n.commit(n.stewards[0], n.inviter, &record.Cancel{Invitation: id}) }
+	byInviter := (*network).cancel
 	byVote := func(n *network, id proof.Hash) {
 		for _, d := range n.stewards[:3] {
 			_, err := council.Vote(rpc.NewLink(n.Context(), n.client), n.verifier, d.identity, &record.Vote{Motion: record.Motion{Action: record.CancelInvitation, Subject: id}})
@@ -44,6 +47,7 @@ func TestAPeerGivesAwayBackupsFromBeforeAnOperatorsDecision(t *testing.T) {
 			restore := n.backUpAll(n.stewards)
 			token := record.Invite(n.genesis.Network, n.inviter, proof.NewSecret(), record.Offer{For: record.ForCollections, Uses: 1})
 			c.cancel(n, token.Hash(n.genesis.Network))
+			n.awaitWitnesses()
 			n.stopAll()
 			if restore(n.stewards[:c.restored]...); c.restored < len(n.stewards) {
 				n.doWithout(n.stewards[c.restored])
@@ -106,7 +110,6 @@ func (n *network) launchUntilAHeartbeat(d *daemon) {
 	<-heard
 }
 
-// A steward answers a cancellation only after its attempt to lodge it, so each has had its chance to make an epoch.
 func TestCancellationsDoNotHurryARaiseOfTheLevel(t *testing.T) {
 	slow.Test(t)
 	n := newNetwork(t, func(g *proof.Genesis) { g.Rules = int(record.Level5) })
@@ -123,9 +126,83 @@ func TestCancellationsDoNotHurryARaiseOfTheLevel(t *testing.T) {
 	}
 	for i, d := range n.stewards {
 		n.commit(d, n.inviter, &record.Cancel{Invitation: proof.Hash{byte(i)}})
+	}
+	n.cancel(proof.Hash{9})
+	// Meanwhile each steward has many chances to make an epoch.
+	if err := council.AwaitWitnesses(rpc.NewLink(n.Context(), n.client), n.verifier); !errors.Is(err, council.ErrUnwitnessed) {
+		t.Errorf("with no epoch, the wait for witnesses gives: %v", err)
+	}
+	for _, d := range n.stewards {
 		if epoch := n.status(d).Epoch; epoch != before {
 			t.Fatalf("the level is to rise at epoch %d, and a cancellation has taken the ledger from %d to %d", raise.Through, before, epoch)
 		}
+	}
+}
+
+// cancel returns once a quorum shows the cancellation.
+func (n *network) cancel(invitation proof.Hash) {
+	n.Helper()
+	n.eventually("cancel", func() error {
+		_, _, err := council.Cancel(rpc.NewLink(n.Context(), n.client), n.verifier, n.inviter, invitation)
+		return err
+	})
+}
+
+func (n *network) awaitWitnesses() {
+	n.Helper()
+	n.eventually("lodge the decision", func() error { return council.AwaitWitnesses(rpc.NewLink(n.Context(), n.client), n.verifier) })
+}
+
+// The one peer gets no answers while the council grows to five, so only the lodging can tell it. The newcomer stays off afterwards.
+func TestFoundersThatAreRestoredAfterAChangeOfCouncilBeginNoSecondHistory(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n, dir := newNetwork(t), t.TempDir()
+	founders := slices.Clone(n.stewards)
+	var ignored atomic.Pointer[proof.Key]
+	for _, d := range founders {
+		d.config.WrapHandler = func(h rpc.Handler) rpc.Handler {
+			return rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+				if id := ignored.Load(); id != nil && from == *id {
+					return wire.Fail(wire.ErrBusy)
+				}
+				return h.Handle(from, request)
+			})
+		}
+	}
+	n.start(founders...)
+	_, stop := n.runPeerUntil(dir, n.genesis)
+	n.awaitAPeer()
+	restore := n.backUpAll(founders)
+	ignored.Store(&insist[*wire.Peers](n, n.client, founders[0], new(wire.ListPeers)).Peers[0].ID)
+	newcomer := n.newSteward()
+	n.launch(newcomer)
+	insist[*wire.Waiting](n, n.client, newcomer, new(wire.AskWaiting))
+	for _, d := range founders[:3] {
+		motion := record.Motion{Action: record.Nominate, Stewards: append(slices.Clone(n.genesis.Stewards), newcomer.Steward)}
+		_, err := council.Vote(rpc.NewLink(n.Context(), n.client), n.verifier, d.identity, &record.Vote{Motion: motion})
+		n.must(err)
+	}
+	n.awaitWitnesses()
+	stop()
+	n.stopAll()
+
+	restore(founders...)
+	ignored.Store(nil)
+	n.launch(founders...)
+	token, owner := n.newInvitation(), proof.NewSecret()
+	n.waitForPeers(token, founders...)
+	n.runPeer(dir, n.genesis)
+	for _, d := range founders {
+		n.eventually("learn of the change", func() error {
+			if n.submit(d, owner, &record.Register{Admission: token.Admit(owner.Key())}) == nil {
+				t.Fatal("the founders have begun a second history")
+			}
+			if progress, err := call[*wire.Waiting](n.client, d, new(wire.AskWaiting)); err != nil || !slices.Contains(progress.Missing, newcomer.ID) {
+				return fmt.Errorf("it says %+v: %v", progress, err)
+			}
+			return nil
+		})
 	}
 }
 
@@ -154,12 +231,15 @@ func TestAPeerConfirmsALodgedEpochOnlyOnceItHasSavedIt(t *testing.T) {
 }
 
 func (n *network) runOnePeer(dir string) *peerd.Peer {
-	p := n.runPeer(dir, n.genesis)
+	defer n.awaitAPeer()
+	return n.runPeer(dir, n.genesis)
+}
+
+func (n *network) awaitAPeer() {
 	n.eventually("admit the peer", func() error {
 		if n.status(n.stewards[0]).Peers[record.Live] == 0 {
 			return errors.New("none is live")
 		}
 		return nil
 	})
-	return p
 }

@@ -9,7 +9,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/base/mounts"
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/protocol/steward/stewardship"
 )
 
 // markFiles keeps the peers' marks on disk: all of them as they once were in the file marks, and the changes since in marks.log.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/protocol/steward/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"

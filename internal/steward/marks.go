@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -125,6 +126,7 @@ var errNoMarks = errors.New("too few stewards have passed on the peers' marks")
 
 // recallMarks returns once this steward has the marks of a quorum, itself included, and has waited a moment for the rest.
 // Until then it must not tell a peer that it has heard of nothing later: it may be new, or restored, or have been away.
+// One that has none of its own gives all the rest a whole try, since the quickest may have none either, and a peer whose mark nobody knows gives up its store's id.
 // It goes on asking each of the rest until that has answered in full or has retired, or ctx is done.
 func (s *steward) recallMarks(ctx context.Context) error {
 	successions, serving := len(s.verifier.Successions()), s.verifier.Council()
@@ -132,6 +134,7 @@ func (s *steward) recallMarks(ctx context.Context) error {
 		return nil // no peer counts its word
 	}
 	heartbeat, recall := s.timing.Heartbeat.Std(), s.peerServer.NewRecall()
+	patient := s.peerServer.Marks.IsEmpty() && len(ledger.Query(s.read, (*ledger.State).Witnesses)) > 0
 	var tried, answered atomic.Int64
 	var news signal
 	hasQuorum := func() bool { return int(answered.Load()) >= serving.Quorum() }
@@ -164,7 +167,7 @@ func (s *steward) recallMarks(ctx context.Context) error {
 		next := news.next()
 		if hasQuorum() {
 			quorumAt = cmp.Or(quorumAt, time.Now())
-			if int(tried.Load()) == len(serving) || time.Since(quorumAt) >= heartbeat/4 {
+			if int(tried.Load()) == len(serving) || !patient && time.Since(quorumAt) >= heartbeat/4 {
 				_ = s.saveMarks()
 				return nil
 			}

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/slow"
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/protocol/steward/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -58,6 +60,76 @@ func TestStewardsThatWereRestoredOneAtATimeGiveABackupAway(t *testing.T) {
 		n.restore(d)
 	}
 	for _, d := range n.stewards {
+		n.must(n.givesAway(d, p))
+	}
+}
+
+// loseMarks removes the marks of stopped stewards.
+func (n *network) loseMarks(stewards ...*daemon) {
+	for _, d := range stewards {
+		n.must(errors.Join(os.RemoveAll(filepath.Join(d.config.Dir, "marks")), os.RemoveAll(filepath.Join(d.config.Dir, "marks.log"))))
+	}
+}
+
+func TestABackupIsGivenAwayThoughAllStewardsHaveLostTheirMarks(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n, dir, backup := newNetwork(t), t.TempDir(), t.TempDir()
+	var last record.Peer
+	// live runs the peer until it has enrolled its new voting key, and reports whether its store has kept its id.
+	live := func(dir string) (kept bool) {
+		_, stop := n.runPeerUntil(dir, n.genesis)
+		defer stop()
+		before := last
+		n.eventually("enrol", func() error {
+			peers := insist[*wire.Peers](n, n.client, n.stewards[0], new(wire.ListPeers)).Peers
+			if len(peers) == 0 || peers[0].VotingKey == before.VotingKey {
+				return errors.New("it has not")
+			}
+			last = peers[0].Peer
+			for _, d := range n.stewards {
+				if savedMarkOf(d, last.ID, last.Store) == 0 {
+					return errors.New("a steward has no mark")
+				}
+			}
+			return nil
+		})
+		return last.Store == before.Store
+	}
+	n.start(n.stewards...)
+	live(dir)
+	n.must(os.CopyFS(backup, os.DirFS(dir)))
+	n.stopAll()
+	n.launch(n.stewards...)
+	if !live(dir) {
+		t.Fatal("a power cut has cost a store its id")
+	}
+	n.stopAll()
+	n.loseMarks(n.stewards...)
+	n.launch(n.stewards...)
+	if live(backup) {
+		t.Error("the backup has kept its id, and so counts in a handover")
+	}
+}
+
+// The three are a quorum, and answer each other at once.
+func TestStewardsWithoutMarksWaitForASlowOneThatHasThem(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	n := newNetwork(t)
+	p := n.goneAtLastMark()
+	n.stopAll()
+	n.loseMarks(n.stewards[1:]...)
+	n.stewards[0].config.WrapHandler = func(h rpc.Handler) rpc.Handler {
+		return rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+			if rpc.Is[*wire.ListMarks](request) {
+				time.Sleep(4 * n.genesis.Timing.Heartbeat.Std())
+			}
+			return h.Handle(from, request)
+		})
+	}
+	n.launch(n.stewards...)
+	for _, d := range n.stewards[1:] {
 		n.must(n.givesAway(d, p))
 	}
 }
@@ -164,16 +236,19 @@ func (n *network) leased(d *daemon, p *peer, mark uint64) bool {
 }
 
 // savedMark returns the mark that a steward would have of a peer if it were killed now.
-func savedMark(d *daemon, p *peer) uint64 {
+func savedMark(d *daemon, p *peer) uint64 { return savedMarkOf(d, p.id(), proof.StoreID{}) }
+
+func savedMarkOf(d *daemon, peer proof.Key, store proof.StoreID) uint64 {
 	log, _ := os.ReadFile(filepath.Join(d.config.Dir, "marks.log")) // first, since it is emptied last
 	file, _ := os.ReadFile(filepath.Join(d.config.Dir, "marks"))
 	marks := stewardship.LoadMarks(file)
 	marks.Replay(log)
-	return marks.Note(p.id(), wire.StoreMark{})
+	return marks.Note(peer, wire.StoreMark{Store: store})
 }
 
 // No other steward has heard the mark.
 func TestAStewardThatIsKilledJustAfterALeaseHasItsMark(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.checkpointOften()

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/ports"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
@@ -40,6 +40,8 @@ type network struct {
 	stewards []*daemon
 	client   *transport.Node
 	ports    ports.Pool
+
+	needsPeers atomic.Bool // see needPeers
 }
 
 // A daemon is one steward, running or not.
@@ -129,7 +131,9 @@ func (n *network) launch(stewards ...*daemon) {
 	for _, d := range stewards {
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error, 1)
-		go func() { done <- steward.Run(ctx, d.config) }()
+		config := d.config
+		config.WithoutPeers = config.WithoutPeers || !n.needsPeers.Load()
+		go func() { done <- steward.Run(ctx, config) }()
 		d.stop = sync.OnceFunc(func() {
 			cancel()
 			if err := <-done; err != nil {
@@ -157,6 +161,10 @@ func (n *network) doWithout(off *daemon) {
 		}
 	}
 }
+
+// needPeers has the stewards wait for the peers at their next cold start, as they do by default.
+// Until a peer is run they are started without that wait, as their operators would have to.
+func (n *network) needPeers() { n.needsPeers.Store(true) }
 
 // wipe leaves a stopped steward only its identity.
 func (n *network) wipe(d *daemon) {
@@ -240,6 +248,7 @@ func (p *peer) heartbeat() *wire.Heartbeat {
 // join enrols count peers through one steward.
 func (n *network) join(via *daemon, count int) []*peer {
 	n.Helper()
+	n.needPeers()
 	var peers []*peer
 	for range count {
 		p := &peer{identity: proof.NewSecret(), voting: proof.NewSecret()}
@@ -265,16 +274,21 @@ func (n *network) keepSeats(l rpc.Link, p *peer, steward proof.Contact) {
 		if err != nil {
 			continue
 		}
-		var ready record.Ready
-		for _, seat := range lease.Seats {
-			if seat.Progress == record.TakingOver {
-				ready.Seats = append(ready.Seats, record.Readiness{Prefix: seat.Prefix, Term: seat.Term, Progress: record.Searching})
-			}
-		}
-		if len(ready.Seats) > 0 {
-			l.Ask(steward, &wire.Submit{Tx: *record.Sign(n.genesis.Network, p.identity, &ready)}, time.Second)
+		if ready := readiness(lease); len(ready.Seats) > 0 {
+			l.Ask(steward, &wire.Submit{Tx: *record.Sign(n.genesis.Network, p.identity, ready)}, time.Second)
 		}
 	}
+}
+
+// readiness reports every seat that is being taken over as ready.
+func readiness(lease *wire.Lease) *record.Ready {
+	ready := new(record.Ready)
+	for _, seat := range lease.Seats {
+		if seat.Progress == record.TakingOver {
+			ready.Seats = append(ready.Seats, record.Readiness{Prefix: seat.Prefix, Term: seat.Term, Progress: record.Searching})
+		}
+	}
+	return ready
 }
 
 func find(peers []*peer, id proof.Key) *peer {

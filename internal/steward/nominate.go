@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/council"
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
+	"lanternpost.org/lanternpost/internal/protocol/steward/stewardship"
 	"lanternpost.org/lanternpost/internal/steward/comet"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"

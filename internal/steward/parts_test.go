@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/steward/audit"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"

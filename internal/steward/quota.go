@@ -11,9 +11,9 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/durable"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
-	"lanternpost.org/lanternpost/internal/protocol/quota"
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/protocol/peer/quota"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"

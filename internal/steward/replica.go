@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/steward/comet"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -41,7 +41,7 @@ func (s *steward) read(f func(*ledger.State)) {
 // A machine is the steward as consensus sees it.
 type machine struct{ *steward }
 
-func (m machine) Snapshot() []byte { return ledger.Query(m.read, (*ledger.State).Snapshot) }
+func (m machine) Snapshot() func() [][]byte { return ledger.Query(m.read, (*ledger.State).Freeze) }
 
 func (m machine) Restore(snapshot []byte) (err error) {
 	state := ledger.New(m.Genesis)
@@ -59,6 +59,9 @@ func (m machine) Restore(snapshot []byte) (err error) {
 	r.restores.Add(1)
 	r.state = state
 	m.peerServer.CouncilMayHaveChanged() // in the blocks that it skips
+	if epoch := state.Status().Epoch; epoch > 0 {
+		m.lodging.require(epoch) // which may hold a decision too
+	}
 	r.mu.Unlock()
 	m.endorser.add(state.Epochs()...)
 	r.changed.raise()
@@ -69,13 +72,13 @@ func (m machine) Restore(snapshot []byte) (err error) {
 const logBytesPerPeer = 1 << 10
 
 // parse checks transactions on all cores. Only a lying steward sends one that fails.
-func (m machine) parse(encoded [][]byte) ([]record.Checked, []error) {
-	txs, errs := make([]record.Checked, len(encoded)), make([]error, len(encoded))
+func (m machine) parse(encoded [][]byte) ([]parsedTx, []error) {
+	txs, errs := make([]parsedTx, len(encoded)), make([]error, len(encoded))
 	var workers sync.WaitGroup
 	for first, n := 0, min(runtime.GOMAXPROCS(0), len(txs)); first < n; first++ {
 		workers.Go(func() {
 			for i := first; i < len(txs); i += n {
-				txs[i], errs[i] = record.Parse(m.Genesis, encoded[i])
+				txs[i], errs[i] = parseTx(m.Genesis, encoded[i])
 			}
 		})
 	}
@@ -93,21 +96,16 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 	r.mu.Lock()
 	levels := r.state.Levels()
 	r.state.Begin(b.Time)
-	if risen := r.state.Levels(); risen.Now != levels.Now {
-		m.lodging.noteRise(risen)
-	}
 	for i, tx := range txs {
 		if errs[i] == nil {
-			errs[i] = r.state.Apply(tx)
-		}
-		if errs[i] == nil {
-			m.lodging.note(r.state, tx.Tx().Body)
+			errs[i] = tx.applyTo(r.state)
 		}
 		if errs[i] == nil && tx.Tx().Body.Kind() == record.KindEnrol {
 			m.peerServer.Hear(tx.Tx().Sender)
 		}
 	}
 	outcome := r.state.End()
+	m.lodging.note(r.state, &outcome)
 	m.noteLevels(levels, r.state.Levels())
 	if outcome.Succession != nil {
 		m.peerServer.CouncilMayHaveChanged()
@@ -188,7 +186,7 @@ func (s *steward) keepLedger() {
 			endRecall()
 			ctx, cancel := context.WithCancel(s.ctx)
 			endRecall, err = cancel, s.catchUp(ctx)
-		} else if duties := ledger.Query(s.read, func(l *ledger.State) []*record.Tx { return l.Duties(s.identity) }); len(duties) > 0 {
+		} else if duties := ledger.Query(s.read, func(l *ledger.State) []*record.Tx { return s.peerServer.Duties(l, s.identity) }); len(duties) > 0 {
 			err = s.discharge(duties)
 		} else if wait := s.untilDeadline(); wait <= 0 {
 			err = s.engine.Sync(s.ctx)

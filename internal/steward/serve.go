@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
-	"lanternpost.org/lanternpost/internal/protocol/pass"
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/protocol/common/pass"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -69,6 +69,8 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		return s.endorser.exchange(from, m)
 	case *wire.ListMarks:
 		return s.listMarks(from, m)
+	case *wire.AskSecond:
+		return s.second(from, m)
 	case *wire.Vouch:
 		return pass.Vouch(s.verifier, s.identity, from, m, s.Now())
 	case *wire.ShowCouncil:
@@ -124,9 +126,6 @@ func (s *steward) answerFromLedger(from proof.Key, request wire.Message) (wire.M
 }
 
 func (s *steward) submit(m *wire.Submit) error {
-	if m.Wait && mayDecide(m.Tx.Body) { // also before a refusal, since that of a repeat confirms the first
-		defer s.awaitLodging(time.Now().Add(wire.SubmitWait))
-	}
 	checked, err := m.Tx.Check(s.Genesis)
 	if err == nil {
 		err = ledger.Query(s.read, func(l *ledger.State) error { return l.Check(checked) })
@@ -134,14 +133,15 @@ func (s *steward) submit(m *wire.Submit) error {
 	if err != nil {
 		return stewardship.Refusal(err)
 	}
-	if err := s.checkExpiry(m.Tx.Body); err != nil {
-		return err
-	}
 	// Charged to the signer, and only for what is new, so that nobody can use up another's rate.
 	if !s.submitters.Take(time.Now(), m.Tx.Sender) {
 		return errTooOften
 	}
-	future, err := s.enqueue(&m.Tx)
+	encoded, err := s.forBlock(checked)
+	if err != nil {
+		return err
+	}
+	future, err := s.engine.Submit(m.Tx.Sender, encoded)
 	if err != nil || !m.Wait {
 		return err
 	}
@@ -152,7 +152,7 @@ func (s *steward) submit(m *wire.Submit) error {
 
 func (s *steward) status(m *wire.AskLedger) *wire.Ledger {
 	reply := s.peerServer.Ledger(m)
-	reply.Stalled, reply.Without = s.stalled(), s.engine.WentWithout()
+	reply.Stalled, reply.Without, reply.Unwitnessed = s.stalled(), s.engine.WentWithout(), s.unwitnessed()
 	return reply
 }
 
@@ -170,13 +170,25 @@ func (s *steward) listInvitations(m *wire.ListInvitations) *wire.Invitations {
 	return reply
 }
 
-// knows reports whether id is a steward or an admitted peer.
-func (s *steward) knows(id proof.Key) bool { return s.verifier.Council().Seat(id) >= 0 || s.isPeer(id) }
+// knows reports whether id is a steward or an admitted peer. It is called by the goroutine that reads the socket, which
+// must not wait for a block, or the socket would overflow. During one it goes by who has been sending heartbeats.
+func (s *steward) knows(id proof.Key) bool {
+	if s.verifier.Council().Seat(id) >= 0 {
+		return true
+	}
+	if !s.replica.mu.TryRLock() {
+		return s.peerServer.IsHeard(id)
+	}
+	defer s.replica.mu.RUnlock()
+	return isPeerIn(s.replica.state, id)
+}
 
 // isPeer reports whether id was admitted and has not been evicted.
 func (s *steward) isPeer(id proof.Key) bool {
-	return ledger.Query(s.read, func(l *ledger.State) bool {
-		peer, known := l.Peer(id)
-		return known && peer.Presence != record.Evicted
-	})
+	return ledger.Query(s.read, func(l *ledger.State) bool { return isPeerIn(l, id) })
+}
+
+func isPeerIn(l *ledger.State, id proof.Key) bool {
+	peer, known := l.Peer(id)
+	return known && peer.Presence != record.Evicted
 }

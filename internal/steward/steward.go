@@ -26,8 +26,8 @@ import (
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/base/release"
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/stewardship"
 	"lanternpost.org/lanternpost/internal/steward/comet"
 	"lanternpost.org/lanternpost/internal/steward/epochlog"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -37,8 +37,8 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// maxConnections leaves room for every peer to keep one open, and for clients.
-const maxConnections = 1 << 16
+// maxConnections is how many peers a steward keeps a key or a connection for, and how many strangers besides.
+const maxConnections = 1 << 18
 
 // Config describes a steward. Dir, Genesis and Listen are required.
 type Config struct {
@@ -47,6 +47,7 @@ type Config struct {
 	Listen, Announce []string    // multiaddrs
 	ConsensusListen  string      // host:port; by default the one in the genesis
 	Without          []proof.Key // see comet.Config
+	WithoutPeers     bool        // see comet.Config
 	Log              *slog.Logger
 	Metrics          prometheus.Registerer
 
@@ -225,7 +226,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	}
 	consensus := comet.Config{
 		Dir: consensusDir(c.Dir), Identity: identity, Listen: s.ConsensusListen,
-		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, Without: c.Without, CheckpointBytes: c.CheckpointBytes,
+		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, Without: c.Without, WithoutPeers: c.WithoutPeers, CheckpointBytes: c.CheckpointBytes,
 	}
 	if home.Unused(c.Dir) {
 		consensus.Found = func() error { return home.MarkUsed(c.Dir) }

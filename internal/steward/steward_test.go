@@ -14,7 +14,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -81,6 +81,7 @@ func TestStewardsAdmitSeatLeaseRegisterAndStamp(t *testing.T) {
 }
 
 func TestAPeerThatHasLeftIsNotListedAsLive(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)
@@ -111,6 +112,7 @@ func TestAPeerThatHasLeftIsNotListedAsLive(t *testing.T) {
 
 // withOneStewardOff runs a test in which three stewards of four start: once with their operators' word that the fourth is off, and once unaided.
 func withOneStewardOff(t *testing.T, test func(t *testing.T, excuse func(*network, *daemon))) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	t.Run("excused", func(t *testing.T) { test(t, (*network).doWithout) })
 	t.Run("unaided", func(t *testing.T) {
@@ -154,6 +156,7 @@ func threeReplaceADeadPeer(t *testing.T, excuse func(*network, *daemon)) {
 }
 
 func TestStewardSaysWhenLeasesEndOnlyOnceItGrantsNoMore(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)
@@ -174,6 +177,7 @@ func TestStewardSaysWhenLeasesEndOnlyOnceItGrantsNoMore(t *testing.T) {
 }
 
 func TestExpiredCharterIsNotLeased(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, func(g *proof.Genesis) { g.Timing.Charter = 4 * g.Timing.Stamp })
 	d := n.stewards[0]
@@ -190,6 +194,7 @@ func TestExpiredCharterIsNotLeased(t *testing.T) {
 }
 
 func TestOneLyingStewardMovesNothing(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	liar, honest := n.stewards[0], n.stewards[1]
@@ -260,6 +265,7 @@ func (n *network) advance(p *peer, via *daemon, count int) proof.Term {
 }
 
 func TestStewardWithOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	for _, disk := range []string{"empty", "old"} {
 		t.Run(disk, func(t *testing.T) {
@@ -329,6 +335,7 @@ func ledgerSurvivesAllStopping(t *testing.T, excuse func(*network, *daemon)) {
 }
 
 func TestOnlyAPeerThatKeepsDenyingIsEvicted(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)
@@ -368,6 +375,7 @@ func TestOnlyAPeerThatKeepsDenyingIsEvicted(t *testing.T) {
 }
 
 func TestStewardIsReplacedWhileTheNetworkRuns(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	founders, newcomer := slices.Clone(n.stewards), n.newSteward()
@@ -410,6 +418,7 @@ func TestStewardIsReplacedWhileTheNetworkRuns(t *testing.T) {
 
 // The peers reach three of the stewards, which is enough to keep them live.
 func TestAStewardSaysHowManyLivePeersItDoesNotHear(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/proof"
 )
 
 func TestStrangersAtTheConsensusPortsDoNotKeepAStewardFromRejoining(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	n := newNetwork(t)
 	n.start(n.stewards...)
@@ -24,6 +26,7 @@ func TestStrangersAtTheConsensusPortsDoNotKeepAStewardFromRejoining(t *testing.T
 }
 
 func TestOneStewardCannotHoldTheOthersConsensusPorts(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	liar := net.IPv4(127, 2, 0, 1)
 	n := newNetwork(t, func(g *proof.Genesis) { g.Stewards[3].Consensus = liar.String() + ":1" })

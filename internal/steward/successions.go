@@ -2,11 +2,12 @@ package steward
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
-	"lanternpost.org/lanternpost/internal/protocol/council"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -44,23 +45,25 @@ func (s *steward) hearOfCouncil(m *wire.ShowCouncil) {
 // maxAsked is how many of its ledger's peers a steward asks for successions, or shows an epoch. It takes only one that is honest and still at its address.
 const maxAsked = 64
 
-// somePeers draws up to maxAsked of the ledger's peers.
-func (s *steward) somePeers(silentToo bool) (peers []proof.Contact) {
+// somePeers returns up to maxAsked of some of the ledger's peers, at random.
+func (s *steward) somePeers(of func(*ledger.State) []proof.Key) (peers []proof.Contact) {
 	s.read(func(l *ledger.State) {
-		for id, silent := range l.Watched(s.identity.Key()) {
-			if silentToo || !silent {
-				peers = append(peers, l.Contact(id))
-			}
+		ids := of(l)
+		rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+		for _, id := range ids[:min(len(ids), maxAsked)] {
+			peers = append(peers, l.Contact(id))
 		}
 	})
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return peers[:min(len(peers), maxAsked)]
+	return peers
 }
 
 // askForSuccessions asks the seeds and some peers, who send no heartbeats to a steward that has retired. It does not wait.
 func (s *steward) askForSuccessions() {
 	request := &wire.Locate{Successions: len(s.verifier.Successions())}
-	for _, to := range slices.Concat(s.Genesis.Seeds, s.somePeers(true)) {
+	watched := func(l *ledger.State) []proof.Key {
+		return slices.Collect(maps.Keys(maps.Collect(l.Watched(s.identity.Key()))))
+	}
+	for _, to := range slices.Concat(s.Genesis.Seeds, s.somePeers(watched)) {
 		s.caller.Go(to, request, 2*s.timing.Heartbeat.Std(), func(reply wire.Message, _ error) {
 			if located, ok := reply.(*wire.Located); ok {
 				_ = s.verifier.Follow(located.Successions) // they prove themselves, or are ignored

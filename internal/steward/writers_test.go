@@ -2,6 +2,7 @@ package steward_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -40,11 +41,21 @@ func TestRevokeReturnsOnlyWhenNoCohortObeysTheWriter(t *testing.T) {
 	}
 	n.eventually("write with the grant", write)
 
+	// The members lose their leases, so none can say what the writer had begun.
 	cut.Store(true)
-	n.must(network.Revoke(t.Context(), owner, secret.Key()))
+	if err := network.Revoke(t.Context(), owner, secret.Key()); !errors.Is(err, client.ErrUnknown) || !strings.Contains(err.Error(), "no new write can be made") {
+		t.Errorf("the revocation ends with %v", err)
+	}
 	if write() == nil {
 		t.Error("the revoked writer has saved a write")
 	}
+	cut.Store(false)
+	n.eventually("repeat the revocation", func() error {
+		if err := network.Revoke(t.Context(), owner, secret.Key()); !errors.Is(err, client.ErrBadInput) {
+			return fmt.Errorf("it ends with %v", err)
+		}
+		return nil
+	})
 }
 
 func TestAGrantBeyondTheLimitSaysSo(t *testing.T) {

@@ -45,6 +45,10 @@ func (n *Node) resolve(to proof.Contact, o outgoing) {
 		n.start(to, addr, o)
 		return
 	}
+	if wire.IsHidden(to) && mayForward(o.request) && to.ID != n.self && !n.host.NeedsNoRelay(to.ID) {
+		n.race(to, o)
+		return
+	}
 	began := time.Now()
 	name, port := n.names.find(to.Addrs, began)
 	if name == nil {
@@ -89,7 +93,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		n.uplink.shaper.Spend(time.Now(), onTheWire(p.size()))
 	}
 	key := keyOf(to, wire.ClassOf(o.request))
-	if !addr.IsValid() || n.datagrams == nil || to.ID == n.self || !n.fitsDatagram(&o, p.size()-headerBytes) {
+	if !addr.IsValid() || n.datagrams == nil || to.ID == n.self || n.prefersStream(key, o.request) || !n.fitsDatagram(&o, p.size()-headerBytes) {
 		n.sendFrame(to, key, p, o.timeout, o.watcher, func(reply []byte, err error) { o.done(decodeReply(reply, err)) })
 		return
 	}
@@ -101,9 +105,10 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		o.wanted = nil
 	}
 	n.datagrams.Go(datagram.Request{
-		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
-		Page:  rpc.Is[*wire.ListNames](o.request),
-		Trial: func(over func()) { n.tryStream(to, over) },
+		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request) && !rpc.Is[*wire.Clearance](o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
+		Urgent: key.class == wire.Read || key.class == wire.Write,
+		Page:   rpc.Is[*wire.ListNames](o.request),
+		Trial:  func(over func()) { n.tryStream(to, over) },
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.datagrams.Peers.Setbacks.Count(flow.Streamed)
@@ -122,6 +127,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 			}
 			receive(reply, err)
 		},
+		Patient: rpc.Is[*wire.Heartbeat](o.request),
 	})
 }
 
@@ -153,6 +159,36 @@ func wantsHead(request wire.Message) bool {
 	return false
 }
 
+// prefersStream reports whether a request that could go by datagram is better sent by stream.
+//
+// A draft is, if it would wait behind nothing on the stream which its bytes will need. Behind other writes'
+// bytes, it would hold up its own write's proposal, and its member would not know to expect a copy.
+// An unhurried request is, if the stream is busy with a few short calls, with the next of which it can share a write.
+func (n *Node) prefersStream(key pipelineKey, request wire.Message) bool {
+	draft := rpc.Is[*wire.Draft](request)
+	if !draft && !isUnhurried(request) {
+		return false
+	}
+	n.mu.RLock()
+	l := n.pipelines[key]
+	n.mu.RUnlock()
+	if l == nil {
+		return draft
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if draft {
+		return len(l.calls) == 0
+	}
+	var ahead int64
+	for _, c := range l.calls {
+		if ahead += c.end - c.start; ahead > batchBytes {
+			return false
+		}
+	}
+	return ahead > 0 && l.stream != nil && !l.slow
+}
+
 // fitsDatagram reports whether a request of some length may go by datagram. The rounds of a write may, though they
 // take several packets. Nothing controls those packets' congestion, so a node sends only about one write's worth at once.
 func (n *Node) fitsDatagram(o *outgoing, length int) bool {
@@ -177,7 +213,11 @@ func (n *Node) fitsDatagram(o *outgoing, length int) bool {
 
 // isRound reports whether request is one of a write's rounds, each of which is safe to repeat.
 func isRound(request wire.Message) bool {
-	return rpc.Is[*wire.Reserve](request) || rpc.Is[*wire.Propose](request) || rpc.Is[*wire.Publish](request) || rpc.Is[*wire.Certify](request)
+	switch request.(type) {
+	case *wire.Draft, *wire.Clearance, *wire.Reserve, *wire.Propose, *wire.Publish, *wire.Certify:
+		return true
+	}
+	return false
 }
 
 // wantsBytes reports whether the reply to a request may bring a block's bytes, or a page of names, which can be as long.

@@ -113,15 +113,17 @@ func TestDatagramAddr(t *testing.T) {
 	}
 }
 
-// A cold writer's permit brings the cookie, so its vote and its publication take one round trip each.
+// A cold writer's permit or clearance brings the cookie, so its vote and its publication take one round trip each.
 func TestASmallWriteNeedsNoConnectionAndNoRoundTripOfItsOwn(t *testing.T) {
 	s := server(t, rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { return new(wire.Done) }))
-	c := client(t)
-	for _, request := range []wire.Message{new(wire.MayWrite), &wire.Propose{Bytes: content[:8<<10]}, &wire.Reserve{}} {
-		must(t, (<-begin(c, contact(s), request, patience)).Err)
-	}
-	if streams, challenges := len(c.pipelines), c.datagrams.Peers.Setbacks[flow.Challenged].Load(); streams > 0 || challenges > 0 {
-		t.Errorf("it opened %d streams, and was challenged %d times", streams, challenges)
+	for _, first := range []wire.Message{new(wire.MayWrite), new(wire.Clearance)} {
+		c := client(t)
+		for _, request := range []wire.Message{first, &wire.Propose{Bytes: content[:8<<10]}, &wire.Reserve{}} {
+			must(t, (<-begin(c, contact(s), request, patience)).Err)
+		}
+		if streams, challenges := len(c.pipelines), c.datagrams.Peers.Setbacks[flow.Challenged].Load(); streams > 0 || challenges > 0 {
+			t.Errorf("after %T it opened %d streams, and was challenged %d times", first, streams, challenges)
+		}
 	}
 }
 

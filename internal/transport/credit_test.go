@@ -151,7 +151,7 @@ func TestANewSenderGetsFewForgeriesChecked(t *testing.T) {
 		})
 		for range 20 { // others have used up what forgers share
 			v.credit[wire.Write].Settle(proof.Key{2}, 0, flow.Forged)
-			v.credit[wire.Write].Borrow(time.Now(), proof.Key{2}, 100<<10, time.Hour)
+			v.credit[wire.Write].BorrowOn(time.Now(), flow.Account{ID: proof.Key{2}}, proof.Key{2}, 100<<10, time.Hour)
 		}
 		v.offer(t, proof.Key{1}, bytes.Repeat(frameOf(t, 1, new(wire.Ack)), 500))
 		if time.Sleep(longestTurn / 2); len(v.handled) != firstWrites {

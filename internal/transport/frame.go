@@ -11,6 +11,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
 // A frame is a header and one message. Integers are big-endian.
@@ -40,8 +41,9 @@ func newFrame(m wire.Message) ([]byte, error) {
 
 // An outFrame is a frame to be sent, of which a block's bytes may be borrowed rather than copied in.
 type outFrame struct {
-	frame    []byte
-	borrowed codec.Gap
+	frame     []byte
+	borrowed  codec.Gap
+	unhurried bool // nobody is waiting for it, so it may wait to share a write with the next
 }
 
 func (p outFrame) size() int { return len(p.frame) + len(p.borrowed.Bytes) }
@@ -50,8 +52,12 @@ func (p outFrame) size() int { return len(p.frame) + len(p.borrowed.Bytes) }
 func newParcel(m wire.Message) (p outFrame, err error) {
 	p.frame = wire.AppendAround(growPooled, pool.Get(shortBytes)[:headerBytes], m, &p.borrowed)
 	p.frame, err = withLength(p.frame, len(p.borrowed.Bytes), m)
+	p.unhurried = isUnhurried(m)
 	return p, err
 }
+
+// isUnhurried reports whether a request is one whose caller goes on without the reply.
+func isUnhurried(request wire.Message) bool { return rpc.Is[*wire.Certify](request) }
 
 func withLength(frame []byte, borrowed int, m wire.Message) ([]byte, error) {
 	length := len(frame) + borrowed - headerBytes

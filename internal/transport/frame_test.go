@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 )
 
@@ -125,6 +126,7 @@ func TestBadMessageFailsOnlyItsCall(t *testing.T) {
 }
 
 func TestCallerThatNeverReadsIsDropped(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	s := server(t, library)
 	st, err := client(t).open(contact(s), wire.Read)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/transport/wantest"
 	"lanternpost.org/lanternpost/proof"
@@ -124,6 +125,7 @@ func (v *village) mustFetch(caller *talk) {
 }
 
 func TestPeersBehindNATsMeetByRelayAndThenDoWithoutIt(t *testing.T) {
+	slow.EvenIfShort(t)
 	v := newVillage(t)
 	v.contact.Addrs = v.contact.Addrs[:1]
 	callers := []*talk{
@@ -142,6 +144,7 @@ func TestPeersBehindNATsMeetByRelayAndThenDoWithoutIt(t *testing.T) {
 }
 
 func TestRelayCarriesNothingBeyondItsAllowance(t *testing.T) {
+	slow.EvenIfShort(t)
 	v := newVillage(t)
 	v.contact.Addrs = v.contact.Addrs[:1]
 	ask[report](t, v.relays[0], order{Broke: true})
@@ -153,6 +156,7 @@ func TestRelayCarriesNothingBeyondItsAllowance(t *testing.T) {
 }
 
 func TestHiddenPeerReplacesADeadRelay(t *testing.T) {
+	slow.EvenIfShort(t)
 	v := newVillage(t)
 	v.relays[0].kill()
 	v.contact = v.until(v.hidden, order{}, relayedBy("192.0.2.2", "192.0.2.3")).Contact
@@ -163,6 +167,7 @@ func TestHiddenPeerReplacesADeadRelay(t *testing.T) {
 }
 
 func TestHiddenPeerServesAfterItsAddressChanges(t *testing.T) {
+	slow.EvenIfShort(t)
 	v := newVillage(t)
 	v.home.Renumber("198.51.100.9")
 	v.until(v.relays[2], order{Fetch: &v.contact}, succeeded)
@@ -180,6 +185,7 @@ func (v *village) outlivesItsRelay(caller *talk) {
 
 // The word to dial goes by the relay, and reaches the caller well after the hidden peer's first packet.
 func TestHoleIsPunchedWhenTheTwoEndsDialAtDifferentTimes(t *testing.T) {
+	slow.EvenIfShort(t)
 	slowToRelay := func(from, to netip.Addr) (time.Duration, bool) {
 		if from.String() == "198.51.100.1" && to.String() == "192.0.2.1" {
 			return 100 * time.Millisecond, false
@@ -191,6 +197,7 @@ func TestHoleIsPunchedWhenTheTwoEndsDialAtDifferentTimes(t *testing.T) {
 }
 
 func TestPeerWithAForwardedPortIsDialledDirectlyEvenFromBehindASymmetricNAT(t *testing.T) {
+	slow.EvenIfShort(t)
 	v := newVillageWith(t, nil, (*wantest.Host).MakeSymmetric)
 	home := v.wan.AddHostBehindNAT("10.0.0.2", "198.51.100.2", homeUplink)
 	home.Forward(4001)

@@ -104,6 +104,7 @@ type Node struct {
 	host       *p2p.Host
 	workers    *workerPool
 	datagrams  *datagram.Client // nil if streams are the only way
+	forwarder  *forwarder       // nil too
 	servers    []*datagram.Server
 	roundBytes atomic.Int64 // of the writes that are on their way by datagram
 	batchers   *recent.Map[pipelineKey, *batcher]
@@ -118,6 +119,7 @@ type Node struct {
 	crowded    func(wire.Message) bool
 	knows      func(proof.Key) bool
 	memory     [wire.Classes]*flow.Pool
+	passing    *flow.Pool // see [passingBytes]
 	streams    *flow.Pool // that others have opened
 	scheduler  *scheduler
 	uplink     *uplink
@@ -143,9 +145,20 @@ func New(c Config) (*Node, error) {
 	for tries := 1; ; tries++ {
 		n, whole, err := newNode(c)
 		if err != nil || whole || !anyPort || tries == 8 {
+			if err == nil && len(n.servers) > 0 {
+				WarnOfSmallBuffer(n.log)
+			}
 			return n, err
 		}
 		n.Close()
+	}
+}
+
+// WarnOfSmallBuffer logs a warning if the system caps UDP buffers. A node that listens does so as it starts.
+// A client does not, or every command would, so a program that serves others through one should call this.
+func WarnOfSmallBuffer(log *slog.Logger) {
+	if err := datagram.CheckBuffer(); err != nil {
+		log.Warn("large reads will lose packets, and take longer", "err", err)
 	}
 }
 
@@ -191,6 +204,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		n.memory[class], n.credit[class] = flow.NewPool(limit.bytes), flow.NewCredit()
 	}
 	c.MaxConnections = cmp.Or(c.MaxConnections, defaultMaxConnections)
+	n.passing = flow.NewPool(passingBytes)
 	n.streams = flow.NewPool(int(wire.Classes) + c.MaxConnections)
 	host := p2p.Config{
 		Identity: c.Identity, Listen: c.Listen, MaxConnections: c.MaxConnections, Log: n.log, Counters: &n.counters,
@@ -212,6 +226,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		if n.datagrams, err = datagram.NewClient(keys); err != nil {
 			return nil, false, errors.Join(fmt.Errorf("open a UDP socket: %w", err), n.Close())
 		}
+		n.forwarder = newForwarder(keys)
 		n.datagrams.Peers = cmp.Or(c.Peers, n.datagrams.Peers)
 		if n.uplink.sounder != nil {
 			n.workers.do(n.uplink.sounder.run)
@@ -252,6 +267,9 @@ func (n *Node) Present(pass []byte) {
 
 // PassRefused reports whether any of them has not honoured it.
 func (n *Node) PassRefused() bool { return n.datagrams != nil && n.datagrams.PassRefused() }
+
+// NoteSigned says that a peer has signed these addresses, so that no dial to them waits behind those to hearsay.
+func (n *Node) NoteSigned(peer proof.Contact) { n.host.NoteSigned(peer) }
 
 // Addrs returns the multiaddrs at which others can reach the node now.
 func (n *Node) Addrs() []string {

@@ -18,6 +18,8 @@ const (
 	partBytes = 80 << 10
 	// stallTimeout is how long one such write may take to cross a stream.
 	stallTimeout = 20 * time.Second
+	// companyWait is how long an unhurried frame waits for another. A busy writer's next round comes within about one sync of a disk.
+	companyWait = 10 * time.Millisecond
 )
 
 // An outbox queues frames for a stream. It has no goroutine: whoever finds it
@@ -25,10 +27,12 @@ const (
 type outbox struct {
 	written func(bytes int) // told of frames that have left the queue, sent or not
 	sent    *atomic.Uint64
+	overdue func() // must see that flush is called, for unhurried frames that no other has joined
 
 	mu       sync.Mutex
 	queue    []outFrame
 	attended bool
+	waiting  *time.Timer // runs while there are frames and no attendant
 
 	// Only the attendant uses these.
 	spare    []outFrame
@@ -42,8 +46,31 @@ func (o *outbox) push(p outFrame, call uint32) (attend bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.queue = append(o.queue, p)
-	attend, o.attended = !o.attended, true
-	return attend
+	if !p.unhurried {
+		return o.attend()
+	}
+	if !o.attended && o.waiting == nil {
+		o.waiting = time.AfterFunc(companyWait, o.endWait)
+	}
+	return false
+}
+
+// attend reports whether the caller, who holds mu, has become the attendant.
+func (o *outbox) attend() (became bool) {
+	if o.waiting != nil {
+		o.waiting.Stop()
+	}
+	became, o.attended, o.waiting = !o.attended, true, nil
+	return became
+}
+
+func (o *outbox) endWait() {
+	o.mu.Lock()
+	attend := o.attend()
+	o.mu.Unlock()
+	if attend {
+		o.overdue()
+	}
 }
 
 // flush writes until the queue is empty. After an error it closes s and discards frames.

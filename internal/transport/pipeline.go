@@ -135,6 +135,7 @@ func (n *Node) pipeline(to proof.Contact, key pipelineKey) (*pipeline, error) {
 	}
 	l = &pipeline{node: n, key: key, calls: make(map[uint32]*call), used: time.Now(), opened: make(chan struct{}, 1)}
 	l.outbox.written, l.outbox.sent = l.unqueue, &n.out[key.class]
+	l.outbox.overdue = func() { n.workers.do(l.flush) }
 	l.outbox.attended = true // by run, once it has a stream
 	last, _ := n.lastUsed.Get(key)
 	l.again = l.used.Sub(last) < idleTimeout

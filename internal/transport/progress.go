@@ -27,16 +27,35 @@ type Watcher = func(since time.Time, bytes int)
 
 // Watched returns a caller like n that tells w how its calls are getting on.
 // Once ctx is done, those that are for a block's bytes may end with [context.Canceled].
-func (n *Node) Watched(ctx context.Context, w Watcher) rpc.Caller { return &watched{n, ctx, w} }
+func (n *Node) Watched(ctx context.Context, w Watcher) rpc.Caller {
+	return &watched{node: n, ctx: ctx, watcher: w}
+}
 
 type watched struct {
 	node    *Node
 	ctx     context.Context
 	watcher Watcher
+	pieces  sync.Map // from each unanswered request for a piece to its context.CancelFunc
 }
 
 func (w *watched) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	w.node.resolve(to, outgoing{request, timeout, w.watcher, w.ctx, done})
+	o := outgoing{request, timeout, w.watcher, w.ctx, done}
+	if rpc.Is[*wire.FetchPiece](request) {
+		wanted, cancel := context.WithCancel(w.ctx)
+		w.pieces.Store(request, cancel)
+		o.wanted, o.done = wanted, func(reply wire.Message, err error) {
+			w.Withdraw(request)
+			done(reply, err)
+		}
+	}
+	w.node.resolve(to, o)
+}
+
+// Withdraw implements [rpc.Withdrawer], for requests for pieces.
+func (w *watched) Withdraw(request wire.Message) {
+	if cancel, ok := w.pieces.LoadAndDelete(request); ok {
+		cancel.(context.CancelFunc)()
+	}
 }
 
 // A receipts sends a session's wire.Receiving. While the stream is young that is as often as it

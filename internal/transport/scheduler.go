@@ -105,7 +105,7 @@ func (s *scheduler) next() {
 	s.mu.Lock()
 	now := time.Now()
 	it, verdict := s.queue.Pop(now, nil)
-	for ; verdict == flow.Shed || verdict == flow.Serve && s.node.answersInline(it.Work.request); it, verdict = s.queue.Pop(now, nil) {
+	for ; verdict == flow.Shed || verdict == flow.Serve && s.staysFor(it.Work); it, verdict = s.queue.Pop(now, nil) {
 		s.mu.Unlock()
 		if verdict == flow.Shed {
 			s.refuse(it.Work, flow.QueueDelay, flow.QueueRefusal)
@@ -132,6 +132,15 @@ func (s *scheduler) next() {
 	}
 }
 
+// heartbeatBacklog is about 10 ms of the heartbeats of 100,000 peers.
+const heartbeatBacklog = 256
+
+// staysFor reports whether next serves a job without calling another goroutine. To call one takes longer than a heartbeat
+// does, so a steward could otherwise never work off a backlog. A heartbeat waits for nothing but a block. The caller holds mu.
+func (s *scheduler) staysFor(j *job) bool {
+	return s.node.answersInline(j.request) || s.queue.Len() > heartbeatBacklog && rpc.Is[*wire.Heartbeat](j.request)
+}
+
 func (s *scheduler) serve(j *job, warned bool, now time.Time) (sent int) {
 	n, waited := s.node, now.Sub(j.arrived)
 	if waited >= inlineBacklog {
@@ -143,6 +152,9 @@ func (s *scheduler) serve(j *job, warned bool, now time.Time) (sent int) {
 	if j.trusted && n.credit[j.class].Window(j.from) < 0 { // one forgery is enough to check
 		n.counters.Count(flow.NoCredit)
 		return s.finish(j, noCredit)
+	}
+	if !n.hasTurn(now, j) {
+		return s.finish(j, notPassedOn)
 	}
 	if warned = warned || n.uplink.warns(now, j.account); warned {
 		n.counters.Count(flow.QueueWarning)

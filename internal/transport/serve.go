@@ -28,7 +28,7 @@ const (
 	// graceBytes of short replies may wait on a stream without a charge, so
 	// that a node with no room left can still say so.
 	graceBytes = 16 << 10
-	// A request's buffer starts at firstBodyBytes, and grows by bodyGrowth each time that it is full.
+	// A request's buffer starts with at most firstBodyBytes, and grows by bodyGrowth each time that it is full.
 	// So to announce a long request holds next to nothing, and the copying costs a third of its length.
 	firstBodyBytes = 17 << 10
 	bodyGrowth     = 4
@@ -78,6 +78,7 @@ func (n *Node) accept(from proof.Key, addr ma.Multiaddr, class wire.Class, st p2
 	}
 	s.stream = watchedStream{st, s}
 	s.outbox.written, s.outbox.sent = s.unqueue, &n.out[class]
+	s.outbox.overdue = func() { n.workers.do(s.flush) }
 	if !n.streams.Take(time.Now(), &s.place, 1) {
 		n.counters.Count(flow.NoStream)
 		st.Close()
@@ -224,7 +225,7 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 	room := j.room()
 	j.finish = func(reply wire.Message) int {
 		s.settle(max(weight, room), j.outcome(reply))
-		sent, attend := s.post(h.call, reply)
+		sent, attend := s.post(h.call, reply, isUnhurried(j.request))
 		if j.expected == 0 {
 			s.node.uplink.shaper.Replied(time.Now(), s.account, sent)
 		}
@@ -255,7 +256,10 @@ func (s *session) readBody(r *bufio.Reader, h header, memory *flow.Hold) (body [
 	arriving := arrivingBody{r, s, memory}
 	for extra := callBytes(s.class); len(body) < h.length; extra = 0 {
 		had := len(body)
-		size := min(max(bodyGrowth*had, firstBodyBytes), h.length)
+		size := h.length
+		for size > max(bodyGrowth*had, firstBodyBytes) { // so that the last step is a whole one
+			size = (size + bodyGrowth - 1) / bodyGrowth
+		}
 		if !s.memory.Take(time.Now(), memory, extra+size-had) {
 			s.memory.Release(memory)
 			s.freeBody(body)
@@ -318,8 +322,13 @@ func (n *Node) handle(from proof.Key, class wire.Class, request wire.Message, er
 	case handler == nil:
 		return starting
 	}
-	if batch, ok := request.(*wire.Batch); ok {
-		return n.handleBatch(from, batch, warned)
+	switch r := request.(type) {
+	case *wire.Batch:
+		return n.handleBatch(from, r, warned)
+	case *wire.Forward:
+		return n.passOn(from, r)
+	case *wire.Forwarded:
+		return n.answerForwarded(from, r)
 	}
 	if rpc.Is[*wire.Query](request) {
 		began := time.Since(n.started)
@@ -336,24 +345,24 @@ func orUnsupported(reply, request wire.Message) wire.Message {
 }
 
 func (s *session) reply(call uint32, m wire.Message) {
-	if _, attend := s.post(call, m); attend {
+	if _, attend := s.post(call, m, false); attend {
 		s.node.workers.do(s.flush)
 	}
 }
 
 // post queues m, or a refusal if there is no room for it. If attend is set, the caller must see that flush is called.
-func (s *session) post(call uint32, m wire.Message) (length int, attend bool) {
+func (s *session) post(call uint32, m wire.Message, unhurried bool) (length int, attend bool) {
 	frame, err := newFrame(m)
 	wire.Recycle(m)
 	switch {
 	case err != nil:
-		return s.post(call, &wire.Failure{Reason: wire.ErrInternal, Detail: err.Error()})
+		return s.post(call, &wire.Failure{Reason: wire.ErrInternal, Detail: err.Error()}, false)
 	case s.queue(len(frame)):
-		return len(frame), s.outbox.push(outFrame{frame: frame}, call)
+		return len(frame), s.outbox.push(outFrame{frame: frame, unhurried: unhurried}, call)
 	case m != noMemory:
 		pool.Put(frame)
 		s.node.counters.Count(flow.NoMemory)
-		return s.post(call, noMemory)
+		return s.post(call, noMemory, false)
 	default:
 		s.node.log.Debug("dropping a stream", "from", s.from.Short(), "err", errNotReading)
 		go s.stream.Close()

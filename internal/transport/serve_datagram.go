@@ -10,8 +10,13 @@ import (
 	"lanternpost.org/lanternpost/internal/transport/datagram"
 	"lanternpost.org/lanternpost/internal/transport/site"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
+
+// passingBytes is memory for reads by datagram when callers who stall have taken the rest. Nothing is kept in it
+// for a caller to collect, so none can hold it, and none is evicted from it. It is a second of pieces at 50 Mbit/s.
+const passingBytes = 6 << 20
 
 // listenForDatagrams takes the UDP ports with the numbers of the node's TCP ports,
 // and reports whether they were all free.
@@ -22,7 +27,7 @@ func (n *Node) listenForDatagrams(keys *datagram.Keyring, honours func(proof.Key
 		if !ok {
 			continue
 		}
-		if s, err := datagram.Listen(keys, addr, datagram.Host{Handle: n.answerDatagram, Observe: n.uplink.shaper.Observe, Knows: n.knows, Counters: &n.counters, Honours: honours, Rate: n.uplink.shaper.Rate}); err != nil {
+		if s, err := datagram.Listen(keys, addr, datagram.Host{Handle: n.answerDatagram, Observe: n.uplink.shaper.Observe, Knows: n.knows, Counters: &n.counters, Honours: honours, Rate: n.uplink.shaper.Rate, Spare: n.uplink.spare}); err != nil {
 			n.log.Warn("no datagrams at this address; first calls to it will be slow", "addr", addr, "err", err)
 			all = false
 		} else {
@@ -70,7 +75,11 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 			return
 		}
 	}
+	var passing *flow.Hold
 	j.finish = func(reply wire.Message) int {
+		if passing != nil {
+			n.passing.Release(passing)
+		}
 		outcome := j.outcome(reply)
 		if credit.Settle(c.From, weight, outcome); outcome == flow.Forged && j.err == nil {
 			c.Disown()
@@ -81,7 +90,13 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 		}
 		return sent
 	}
-	if n.memory[class].Take(j.arrived, &j.memory, weight) {
+	held := weight
+	if account.Known && rpc.Is[*wire.Heartbeat](request) {
+		held = max(weight/flow.HeartbeatsPerCall, j.length)
+	}
+	if n.memory[class].Take(j.arrived, &j.memory, held) {
+		n.uplink.submit(j)
+	} else if passing = (&flow.Hold{Account: account}); class == wire.Read && n.passing.Take(j.arrived, passing, weight) {
 		n.uplink.submit(j)
 	} else {
 		n.scheduler.refuse(j, flow.NoMemory, noMemory)
@@ -97,13 +112,15 @@ func (n *Node) accountOf(c *datagram.Call) flow.Account {
 }
 
 // isHarmless reports whether request may be handled though it could be a replay
-// or have a forged address: it changes nothing, costs little, and has a short reply.
+// or have a forged address: it changes nothing a second time, costs little, and has a short reply.
 func isHarmless(request wire.Message) bool {
 	switch m := request.(type) {
 	case *wire.Query:
 		return !m.WithProof || m.MaxBytes == 0
 	case *wire.MayWrite:
 		return m.Change == nil || m.Change.KeepFrom.IsZero() // to weigh a prune, a member reads the block's history
+	case *wire.Clearance: // its writer has signed it, and a replay promises nothing new
+		return m.Change.KeepFrom.IsZero()
 	case *wire.Batch, *wire.Locate, *wire.Vouch:
 		return true
 	}
@@ -113,7 +130,7 @@ func isHarmless(request wire.Message) bool {
 // isRead reports whether request only reads a block, so that a replay of it changes nothing.
 func isRead(request wire.Message) bool {
 	switch request.(type) {
-	case *wire.Query, *wire.Fetch, *wire.FetchPiece, *wire.Guess, *wire.Log:
+	case *wire.Query, *wire.Fetch, *wire.FetchPiece, *wire.Guess, *wire.Log, *wire.Forward:
 		return true
 	}
 	return false
@@ -132,6 +149,9 @@ func (n *Node) replyByDatagram(c *datagram.Call, j *job, m wire.Message) (length
 	}
 	memory, hold := n.memory[j.class], &flow.Hold{Account: j.account}
 	if !memory.Take(time.Now(), hold, len(frame)) {
+		memory, c.Unkept = n.passing, true
+	}
+	if c.Unkept && (j.class != wire.Read || len(frame) > datagram.FlightBytes || !memory.Take(time.Now(), hold, len(frame))) {
 		pool.Put(frame)
 		n.counters.Count(flow.NoMemory)
 		return n.replyByDatagram(c, j, noMemory)
@@ -151,9 +171,11 @@ func (n *Node) replyByDatagram(c *datagram.Call, j *job, m wire.Message) (length
 		}
 		memory.Release(hold)
 	})
-	memory.Await(time.Now(), hold, func() {
-		n.counters.Count(flow.EvictedTransfer)
-		c.Evict()
-	})
+	if !c.Unkept {
+		memory.Await(time.Now(), hold, func() {
+			n.counters.Count(flow.EvictedTransfer)
+			c.Evict()
+		})
+	}
 	return len(frame)
 }

@@ -90,6 +90,7 @@ func TestASharedConnectionOnWhichNothingIsAnsweredIsGivenUp(t *testing.T) {
 
 // On a slow line a handshake takes over a second. The connection that reads have left behind may have died unnoticed.
 func TestAWriteDoesNotGiveUpASlowDialForADeadConnection(t *testing.T) {
+	slow.EvenIfShort(t)
 	var u tunnel
 	c, to := start(t, Config{StreamsOnly: true}, nil), u.front(t, server(t, library))
 	must(t, fetch(c, to, 1000))

@@ -234,6 +234,9 @@ func (u *uplink) settle(j *job, length int) {
 	u.sounder.nudge()
 }
 
+// spare reports whether there is room for bytes that only guard a short reply against loss, and if so charges for them.
+func (u *uplink) spare(bytes int) bool { return u.shaper.Spare(time.Now(), onTheWire(bytes)) }
+
 // onTheWire allows for the framing, encryption and packet headers around a payload.
 func onTheWire(bytes int) int { return bytes + bytes/14 + 100 }
 
@@ -270,10 +273,11 @@ func (n *Node) LineSpeed() float64 { return n.uplink.shaper.Measured(time.Now())
 func (n *Node) LimitUplink(bytesPerSecond int64) { n.uplink.shaper.Declare(bytesPerSecond) }
 
 // Uplink returns the bytes a second that the node is known to be able to send, or zero
-// if nothing is known, and the bytes of the replies to readers that are waiting for their turns.
+// if nothing is known, and the bytes of the replies to readers that are waiting for their turns, or have yet to leave.
 func (n *Node) Uplink() (bytesPerSecond float64, waiting int) {
 	u := n.uplink
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.shaper.Speed(time.Now()), u.queue.Waiting(flow.Bulk)
+	now := time.Now()
+	return u.shaper.Speed(now), u.queue.Waiting(flow.Bulk) + u.shaper.Unsent(now)
 }

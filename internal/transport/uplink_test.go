@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -287,6 +288,7 @@ func flood(t *testing.T, limit int64, heads bool, long []wire.Message, meanwhile
 
 // Repair is served on its guarantee, far beyond its weight. That must not put those who begin to wait behind those who never stop.
 func TestAStrangerWhoAlsoAsksForRepairDoesNotStarveANeighbour(t *testing.T) {
+	slow.EvenIfShort(t)
 	for _, request := range []wire.Message{new(wire.Urgent), new(wire.FetchPiece)} {
 		synctest.Test(t, func(t *testing.T) {
 			var asked, served atomic.Int64

@@ -16,8 +16,11 @@ func init() {
 // MaxBridges is the most bridges in one message.
 const MaxBridges = 512
 
+// BridgesOfAProof is the most that one proof needs: for its charter, and for its stamp.
+const BridgesOfAProof = 2
+
 // FetchBridges asks a steward for the [proof.SignedEpoch.Bridge] of some epochs
-// of retired councils. The reply is Bridges. Only admitted peers may ask.
+// of retired councils. The reply is Bridges. Only admitted peers may ask for more than [BridgesOfAProof].
 type FetchBridges struct {
 	Epochs []proof.Term
 }

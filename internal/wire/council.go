@@ -13,6 +13,8 @@ func init() {
 	define[Progress](132, Control, large)
 	define[FetchCheckpoint](133, Repair, small)
 	define[ShowCouncil](134, Control, 64*small)
+	define[AskSecond](135, Control, small)
+	define[Second](136, Control, small)
 }
 
 // MaxEndorsements is the most epochs in one message.
@@ -71,7 +73,7 @@ func (w *Witnessed) Code(c *codec.Coder) {
 
 // ShowCouncil tells a steward of changes of council that it seems to lack, as one does that has come back from a backup.
 // They prove themselves, so anyone may send it. The reply is Done, or a failure from a release that lacks the message.
-// A steward also sends it to peers, who take only the epochs, and bear witness to those in their heartbeats.
+// A steward also sends it to peers, who reply once they have saved both, and bear witness to them in their heartbeats.
 type ShowCouncil struct {
 	Successions []proof.Succession
 	Witnessed   Witnessed
@@ -140,4 +142,30 @@ type FetchCheckpoint struct {
 func (m *FetchCheckpoint) Code(c *codec.Coder) {
 	m.Checkpoint.Code(c)
 	codec.Uint(c, &m.Offset)
+}
+
+// AskSecond asks another steward to sign that the invitation which a transaction uses has not expired by its clock. The reply is Second.
+// It need not see the transaction, since the signature counts only for one whose invitation has that expiry.
+type AskSecond struct {
+	Tx      proof.Hash // which names the network too
+	Expires proof.Time
+}
+
+func (m *AskSecond) Code(c *codec.Coder) {
+	m.Tx.Code(c)
+	codec.Uint(c, &m.Expires)
+}
+
+// Digest returns what is signed.
+func (m *AskSecond) Digest() proof.Hash { return proof.Digest("lanternpost/unexpired", m) }
+
+// A Second is one steward's signature on an AskSecond.
+type Second struct {
+	Steward   proof.Key
+	Signature proof.Signature
+}
+
+func (m *Second) Code(c *codec.Coder) {
+	m.Steward.Code(c)
+	m.Signature.Code(c)
 }

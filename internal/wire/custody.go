@@ -15,9 +15,6 @@ func init() {
 	define[Challenge](75, Repair, 64*small)
 	define[Receipts](76, Repair, 32*small)
 	define[FetchOrders](77, Repair, 4*small)
-	define[ListProposals](80, Repair, small)
-	define[AskProposals](81, Repair, 64*small)
-	define[Proposals](82, Repair, 64*small)
 }
 
 // Limits on the revisions in one message.
@@ -142,39 +139,4 @@ type Receipts struct {
 func (m *Receipts) Code(c *codec.Coder) {
 	m.Standing.Code(c)
 	codec.List(c, &m.Receipts, MaxHoldings)
-}
-
-// ListProposals asks for the pending proposals of the terms before one, superseded or not. The reply is Proposals.
-type ListProposals struct {
-	Prefix proof.Prefix
-	After  proof.Ref
-	Before proof.Term
-}
-
-func (m *ListProposals) Code(c *codec.Coder) {
-	m.Prefix.Code(c)
-	m.After.Code(c)
-	codec.Uint(c, &m.Before)
-}
-
-// AskProposals asks which of some proposals a peer has the bytes of. The reply is Proposals.
-type AskProposals struct {
-	Refs      []proof.Ref
-	AsWitness bool // only those that are pending there, and that it vouches for
-}
-
-func (m *AskProposals) Code(c *codec.Coder) {
-	codec.List(c, &m.Refs, MaxHoldings)
-	c.Bool(&m.AsWitness)
-}
-
-// Proposals names some proposals.
-type Proposals struct {
-	Refs []proof.Ref
-	Next proof.Ref // where a list goes on from; zero at its end
-}
-
-func (m *Proposals) Code(c *codec.Coder) {
-	codec.List(c, &m.Refs, MaxHoldings)
-	m.Next.Code(c)
 }

@@ -32,6 +32,7 @@ const (
 	ErrForbidden                  // a writer, peer or invitation without the right
 	ErrFull                       // no room on disk
 	ErrQuota                      // the collection has used its quota
+	ErrRetained                   // the collection's retention has yet to pass
 	reasons
 )
 
@@ -39,7 +40,7 @@ func (r Reason) Error() string {
 	return [reasons]string{
 		"internal error", "busy", "invalid request", "unsupported request", "missing",
 		"not seated for this block", "collection is not registered", "not allowed",
-		"disk full", "collection is over its quota",
+		"disk full", "collection is over its quota", "the retention has not passed",
 	}[r]
 }
 

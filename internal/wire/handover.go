@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -53,6 +55,8 @@ type Closed struct {
 	Store proof.StoreID
 	// Revisions is how many the member has under the new term's prefix. It decides only who hurries.
 	Revisions uint64
+	// Freezes says that the member has some, which [ListFreezes] gets.
+	Freezes bool
 }
 
 func (m *Closed) Code(c *codec.Coder) {
@@ -60,13 +64,15 @@ func (m *Closed) Code(c *codec.Coder) {
 	c.Bool(&m.Ready)
 	m.Store.Code(c)
 	codec.Uint(c, &m.Revisions)
+	c.Bool(&m.Freezes)
 }
 
-// ListPending asks for each block's highest unproven proposal, in order of
-// block id. The reply is Pending.
+// ListPending asks for the unproven proposals above each block's newest proof, in order of
+// block id, revision and hash. The reply is Pending.
 type ListPending struct {
 	Prefix proof.Prefix
 	After  proof.BlockID
+	Last   Held          // the last of that block's proposals that has been listed
 	Before proof.Term    // only proposals of earlier terms
 	Store  proof.StoreID // the one that closed the term; any other answers ErrMissing
 }
@@ -74,8 +80,16 @@ type ListPending struct {
 func (m *ListPending) Code(c *codec.Coder) {
 	m.Prefix.Code(c)
 	m.After.Code(c)
+	m.Last.Code(c)
 	codec.Uint(c, &m.Before)
 	m.Store.Code(c)
+}
+
+// Pass moves the request on past a proposal, and reports whether that was still to come.
+func (m *ListPending) Pass(ref proof.Ref) bool {
+	order := cmp.Or(ref.Block.Compare(m.After), ref.Revision.Compare(m.Last.Revision), ref.Hash.Compare(m.Last.Hash))
+	m.After, m.Last = ref.Block, Held{Revision: ref.Revision, Hash: ref.Hash}
+	return order > 0
 }
 
 // MaxPending is the most proposals in one message.
@@ -84,13 +98,13 @@ const MaxPending = 256
 // Pending is a page of proposals.
 type Pending struct {
 	Proposals []proof.Proposal
-	Stacks    []Stack // one for each; any that are left out are empty
+	Unvouched []proof.Revision // one for each, as in a Stack; any that are left out are zero
 	More      bool
 }
 
 func (m *Pending) Code(c *codec.Coder) {
 	codec.List(c, &m.Proposals, MaxPending)
-	codec.List(c, &m.Stacks, MaxPending)
+	codec.List(c, &m.Unvouched, MaxPending)
 	c.Bool(&m.More)
 }
 

@@ -10,7 +10,6 @@ func init() {
 	define[Piece](21, Read, PieceBytes+oneProof)
 	define[Recruit](22, Read, small)
 	define[Recruited](23, Read, small)
-	define[Cache](24, Read, 4*small)
 	define[Guess](215, Read, small)
 }
 
@@ -19,11 +18,9 @@ const (
 	// One flight of datagrams carries it.
 	PieceBytes = 64 << 10
 	MaxPieces  = proof.MaxBlockBytes / PieceBytes
-	// MaxCaches is the most caches that one head names.
-	MaxCaches = MaxPieces / 2
 )
 
-// FetchPiece asks a holder or a cache for part of a revision. The reply is a Piece, or from a busy member a Cache.
+// FetchPiece asks a holder or a cache for part of a revision. The reply is a Piece.
 type FetchPiece struct {
 	Ref      proof.Ref
 	Index    int
@@ -59,12 +56,14 @@ type Piece struct {
 	Proposal proof.Proposal
 	Hashes   []proof.Hash // of every piece; none if there is only one
 	Bytes    []byte
+	Uplink   Uplink // the sender's, as the piece left; nothing proves it
 }
 
 func (m *Piece) Code(c *codec.Coder) {
 	m.Proposal.Code(c)
 	codec.List(c, &m.Hashes, MaxPieces)
 	c.Bytes(&m.Bytes, PieceBytes)
+	m.Uplink.Code(c)
 }
 
 func codeIndex(c *codec.Coder, index *int) {
@@ -72,32 +71,37 @@ func codeIndex(c *codec.Coder, index *int) {
 	c.Require(*index >= 0 && *index < MaxPieces, "no such piece")
 }
 
-// A Cache is a peer that has one piece of a hot block, or will fetch it when asked.
-type Cache struct {
-	proof.Contact
-	Index int
-}
-
-func (m *Cache) Code(c *codec.Coder) {
-	m.Contact.Code(c)
-	codeIndex(c, &m.Index)
-}
-
 // Recruit asks a peer to cache one piece of a hot block, or to go on doing so.
 // The sender must be a member of the block's cohort. The reply is Recruited.
 type Recruit struct {
-	Ref   proof.Ref
-	Index int
+	Ref     proof.Ref
+	Index   int
+	Current bool // the sender's heads name this revision, so it is the one for guesses
+	Wanted  bool // readers have asked the sender for the block's bytes, and not only for heads
+	Narrow  bool // the sender's uplink is so slow that each piece should leave the cohort only once
+	Idle    bool // the revision has no such piece to cache, so that of an older one is of no use to readers
+	Follows bool // a good holder comes before the receiver in its line, and should be asked before the cohort
 }
 
 func (m *Recruit) Code(c *codec.Coder) {
 	m.Ref.Code(c)
 	codeIndex(c, &m.Index)
+	c.Bool(&m.Current)
+	c.Bool(&m.Wanted)
+	c.Bool(&m.Narrow)
+	c.Bool(&m.Idle)
+	c.Bool(&m.Follows)
 }
 
 // Recruited says how a cache is doing.
 type Recruited struct {
 	Uplink Uplink
+	Filled bool // the last time that it fetched this piece, of whatever revision, it got it
+	Loaded bool // the blocks of its own cohorts steadily take much of its uplink
 }
 
-func (m *Recruited) Code(c *codec.Coder) { m.Uplink.Code(c) }
+func (m *Recruited) Code(c *codec.Coder) {
+	m.Uplink.Code(c)
+	c.Bool(&m.Filled)
+	c.Bool(&m.Loaded)
+}

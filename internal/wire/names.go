@@ -26,6 +26,7 @@ type ListNames struct {
 	Prefix     string // only names that begin with this,
 	After      string // and come after this
 	Limit      int    // from 1 to MaxNames
+	Pasts      bool   // each block's Past is wanted too
 }
 
 func (m *ListNames) Code(c *codec.Coder) {
@@ -34,6 +35,7 @@ func (m *ListNames) Code(c *codec.Coder) {
 	c.String(&m.Prefix, proof.MaxNameBytes)
 	c.String(&m.After, MaxAfterBytes)
 	codec.Uint(c, &m.Limit)
+	c.Bool(&m.Pasts)
 }
 
 // Wants reports whether a name is in the range that m asks for.
@@ -65,7 +67,17 @@ type Named struct {
 	Deleted    bool
 	Forked     bool
 	Unanchored bool // the peer's own copy seems so; another may have the stamp or the bridge that it lacks
+	Past       Past // if it was asked for
 }
+
+// A Past says what a block's log may have besides the newest revision, so that a sweep need not read every log.
+type Past struct {
+	Orders  bool // that stand, and have not been carried out
+	Content bool // in an older revision
+}
+
+// Or returns what either says.
+func (p Past) Or(o Past) Past { return Past{p.Orders || o.Orders, p.Content || o.Content} }
 
 func (n *Named) Code(c *codec.Coder) {
 	c.String(&n.Name, proof.MaxNameBytes)
@@ -75,4 +87,6 @@ func (n *Named) Code(c *codec.Coder) {
 	c.Bool(&n.Deleted)
 	c.Bool(&n.Forked)
 	c.Bool(&n.Unanchored)
+	c.Bool(&n.Past.Orders)
+	c.Bool(&n.Past.Content)
 }

@@ -43,6 +43,23 @@ A message that has been released must not change: give its successor a new code,
 	}
 }
 
+// An admission that AdmissionIn overlooks would pass with no check of its signature or its expiry.
+func TestEveryAdmissionInATransactionIsFound(t *testing.T) {
+	for kind := range 256 {
+		body := bodyOf(byte(kind))
+		if body == nil {
+			continue
+		}
+		fields := reflect.ValueOf(body).Elem()
+		fill(fields, "")
+		for _, field := range reflect.VisibleFields(fields.Type()) {
+			if found, _ := record.AdmissionIn(body); field.Type == reflect.TypeOf(found) && fields.FieldByIndex(field.Index).Interface() != found {
+				t.Errorf("record.AdmissionIn overlooks %T.%s", body, field.Name)
+			}
+		}
+	}
+}
+
 // bodyOf returns an empty body of a transaction, or nil if there is no such kind.
 func bodyOf(kind byte) record.Body {
 	var tx record.Tx
@@ -79,6 +96,9 @@ func fill(v reflect.Value, path string) {
 			fill(v.Index(i), fmt.Sprint(path, i))
 		}
 	case reflect.Pointer:
+		if strings.HasSuffix(path, ".From.From") { // a chain of grants must end
+			return
+		}
 		v.Set(reflect.New(v.Type().Elem()))
 		fill(v.Elem(), path)
 	case reflect.Interface:

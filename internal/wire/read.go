@@ -63,16 +63,19 @@ type Head struct {
 	Size     uint32
 	Held     bool  // the peer has the bytes too; see [Query.WantsBytes]
 	Forked   bool  // the peer has another proof at this revision
+	Hidden   bool  // an order to prune hides this revision, which was asked for by its number
+	Unsynced bool  // the proof might yet be lost in a power cut, or has come too late for the term's handover
 	Copy     *Copy // if asked for
 
 	// Horizon is the oldest term whose proofs of the block may still be stamped, as far as the peer has heard.
 	// Zero, from a peer whose term is not open, means that it does not know.
 	Horizon proof.Term
 
-	// Caches are where to get some of the pieces, if the block is hot. The peer then leaves its bytes out of Copy.
-	Caches []Cache
+	Advice Advice
+	// Crowded says that the peer has little room for the readers whom the holders let down. It then leaves its bytes out of Copy.
+	Crowded bool
 
-	// Uplink helps a reader to choose whom to ask for pieces. It is zero for a block that has only one.
+	// Uplink helps a reader to choose whom to ask for pieces.
 	Uplink Uplink
 
 	// Overloaded says that the query waited long in a standing queue, and that the reader should send fewer.
@@ -98,9 +101,6 @@ func (u *Uplink) Code(c *codec.Coder) {
 	codec.Uint(c, &u.Waiting)
 }
 
-// Hot reports whether the peer would rather have its readers go to caches.
-func (m *Head) Hot() bool { return len(m.Caches) > 0 }
-
 func (m *Head) Code(c *codec.Coder) {
 	m.Standing.Code(c)
 	m.Revision.Code(c)
@@ -108,8 +108,11 @@ func (m *Head) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Size)
 	c.Bool(&m.Held)
 	c.Bool(&m.Forked)
+	c.Bool(&m.Hidden)
+	c.Bool(&m.Unsynced)
 	codec.Optional(c, &m.Copy)
-	codec.List(c, &m.Caches, MaxCaches)
+	m.Advice.Code(c)
+	c.Bool(&m.Crowded)
 	m.Uplink.Code(c)
 	c.Bool(&m.Overloaded)
 	codec.Uint(c, &m.Horizon)
@@ -252,12 +255,14 @@ func (r *Route) Contacts() []proof.Contact {
 // Locate asks a peer or steward the way to a block's cohort. The reply is Located.
 type Locate struct {
 	Block       proof.BlockID
-	Successions int // how many changes of stewards the sender knows
+	Successions int  // how many changes of stewards the sender knows
+	ToRead      bool // the sender has use for advice, and for a charter from a guide that is no member
 }
 
 func (m *Locate) Code(c *codec.Coder) {
 	m.Block.Code(c)
 	codec.Uint(c, &m.Successions)
+	c.Bool(&m.ToRead)
 }
 
 // MaxSuccessions bounds the changes of stewards in one message.
@@ -269,6 +274,7 @@ type Located struct {
 	Hints       []proof.Contact    // the members, in the order of their seats,
 	Term        proof.Term         // in this term
 	Successions []proof.Succession // all of them, if the sender of Locate lacks any
+	Advice      Advice
 }
 
 func (m *Located) Code(c *codec.Coder) {
@@ -276,6 +282,7 @@ func (m *Located) Code(c *codec.Coder) {
 	codec.List(c, &m.Hints, proof.MaxSigners)
 	codec.Uint(c, &m.Term)
 	codec.List(c, &m.Successions, MaxSuccessions)
+	m.Advice.Code(c)
 }
 
 // ContentBytes returns how much of a block a reply to a read carries.

@@ -29,6 +29,8 @@ type Salvaged struct {
 
 	Store proof.StoreID // from which the page was read
 	Seats []SeatKept    // the cohorts for which the peer knows of no later term, and has lost nothing
+
+	Freeze *Freeze // of the collection, if the peer had one on disk before it read the rest
 }
 
 // MaxSeatsKept is far more seats than the ledger gives one peer.
@@ -52,4 +54,5 @@ func (m *Salvaged) Code(c *codec.Coder) {
 	m.Next.Code(c)
 	m.Store.Code(c)
 	codec.List(c, &m.Seats, MaxSeatsKept)
+	codec.Optional(c, &m.Freeze)
 }

@@ -13,7 +13,7 @@ func init() {
 	define[ListFiled](140, Read, small)
 	define[Filed](141, Read, large)
 	define[AskStatus](92, Read, small)
-	define[Status](93, Read, 128*small)
+	define[Status](93, Read, 512*small)
 	define[AskParts](98, Repair, small)
 	define[Parts](99, Repair, 4*small)
 }
@@ -66,8 +66,8 @@ type AskStatus struct{}
 
 func (*AskStatus) Code(*codec.Coder) {}
 
-// MaxSeats bounds the seats in a Status.
-const MaxSeats = 1024
+// MaxSeats bounds the seats in a Status. The ledger gives a peer more only if nobody else can take them.
+const MaxSeats = 4096
 
 // MaxHoles bounds the lost proofs that a Status names.
 const MaxHoles = 64
@@ -83,6 +83,7 @@ type Status struct {
 	Holes     []proof.Ref // the first revisions in its seats whose proofs it has found damaged, and still lacks
 	// ScrubSeconds is how long ago the last scrub began that went through its whole store, rounded up. It is zero if none has yet.
 	ScrubSeconds uint32
+	Spares       uint32 // stuck cohorts, in which it has no seat, whose blocks it keeps
 }
 
 func (m *Status) Code(c *codec.Coder) {
@@ -94,6 +95,7 @@ func (m *Status) Code(c *codec.Coder) {
 	codec.List(c, &m.Seats, MaxSeats)
 	codec.List(c, &m.Holes, MaxHoles)
 	codec.Uint(c, &m.ScrubSeconds)
+	codec.Uint(c, &m.Spares)
 }
 
 // DiskOutOfService is the detail of the failure with which a peer answers AskStatus while its disk cannot be read, or hangs.

@@ -15,6 +15,7 @@ func init() {
 	define[Gather](227, Read, 2*small)
 	define[Staged](228, Write, small)
 	define[FetchStaged](229, Write, small)
+	define[Deliver](230, Write, large)
 }
 
 // A Draft tells a member that the bytes of a large write are about to come in pieces.
@@ -43,6 +44,18 @@ func Blank(bid *proof.Bid, change *proof.Change) *proof.Proposal {
 		Bid:    proof.Bid{Collection: bid.Collection, Name: bid.Name},
 		Change: proof.Change{Size: change.Size, Content: change.Content},
 	}
+}
+
+// Deliver gives a member all the bytes of a draft. It repeats the draft, so it need not wait for the answer to that.
+// The reply is Staged, or the draft's refusal.
+type Deliver struct {
+	Draft Draft
+	Bytes []byte
+}
+
+func (m *Deliver) Code(c *codec.Coder) {
+	m.Draft.Code(c)
+	c.Bytes(&m.Bytes, proof.MaxBlockBytes)
 }
 
 // Supply gives a member one piece of a draft. The reply is Staged.

@@ -29,6 +29,7 @@ const (
 	WaitForked                  // its ledger has gone on without a block or a change of council that a quorum has signed
 	WaitContradicted            // the checkpoint that the others offer contradicts its ledger
 	WaitToBeLetInForgetful      // as WaitToBeLetIn, and nothing shows that it has never voted
+	WaitForPeers                // most stewards have just started, and under half of the peers have shown them their newest epochs
 )
 
 // Waiting is a steward's word on its own part in consensus. It is for operators, and nothing is decided by it.

@@ -15,7 +15,7 @@ import (
 
 // Version is the protocol's, and starts every frame and datagram. Nodes of two versions cannot talk, so it
 // stays as it is: a released message never changes, and gets a successor with a new code. See docs/upgrading.md.
-const Version = 6
+const Version = 7
 
 // MaxMessageBytes bounds any encoded message: a block, two proofs and some slack.
 const MaxMessageBytes = proof.MaxBlockBytes + 64<<10

@@ -21,7 +21,7 @@ func TestAFailureKeepsItsReasonAcrossTheWire(t *testing.T) {
 func TestAMessageIsRefusedFromItsLength(t *testing.T) {
 	p := prooftest.New(5, 7).Seat(proof.Prefix{}).Commit("atlas", 1, nil)
 	p.Votes.Signatures = make([]proof.Signature, 50_000)
-	if _, err := Decode(Append(nil, &Publish{Copy{Proof: *p}})); !errors.Is(err, codec.ErrOversized) {
+	if _, err := Decode(Append(nil, &Publish{Copy: Copy{Proof: *p}})); !errors.Is(err, codec.ErrOversized) {
 		t.Fatalf("got %v, want ErrOversized", err)
 	}
 }

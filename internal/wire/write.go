@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"strconv"
+
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -16,6 +18,7 @@ func init() {
 	define[Ack](37, Write, small)
 	define[MayWrite](38, Read, 2*small)
 	define[Permit](39, Read, small)
+	define[Settled](40, Write, oneProof)
 }
 
 // PlainSeq is the highest seq that members take from the start of a term. It is far beyond any clock.
@@ -30,6 +33,14 @@ type MayWrite struct {
 	Change *proof.Change // nil to ask only about the writer
 }
 
+// MayWriteIn asks one cohort about the writer of a bid, for a name that begins with the bid's.
+func MayWriteIn(cohort proof.Prefix, bid proof.Bid) *MayWrite {
+	for n, within := 0, bid.Name; n == 0 || !cohort.Contains(bid.Block()); n++ {
+		bid.Name = within + strconv.Itoa(n)
+	}
+	return &MayWrite{Bid: bid}
+}
+
 func (m *MayWrite) Code(c *codec.Coder) {
 	m.Bid.Code(c)
 	codec.Optional(c, &m.Change)
@@ -38,6 +49,12 @@ func (m *MayWrite) Code(c *codec.Coder) {
 // A Permit says that a member has nothing against a write, for now.
 type Permit struct {
 	Standing
+	Limited bool // the writer's grant is for some names only, so it should ask again for the next
+}
+
+func (m *Permit) Code(c *codec.Coder) {
+	m.Standing.Code(c)
+	c.Bool(&m.Limited)
 }
 
 // Reserve is the first round of a conditional write.
@@ -159,6 +176,28 @@ type NotOpen struct {
 // they did not come with it.
 type Publish struct {
 	Copy
+	// Settle says that the sender is a reader, who is about to call the revision fresh. The reply is then Settled.
+	Settle bool
+}
+
+func (m *Publish) Code(c *codec.Coder) {
+	m.Copy.Code(c)
+	c.Bool(&m.Settle)
+}
+
+// Settled is a member's word to a reader on whether a revision will last.
+type Settled struct {
+	Standing
+	// Keeps says that the proof is synced, and that the member has either the bytes or no newer revision. It counts only if the term is open.
+	Keeps bool
+	// Certificate is the one that the member has, if any. It has not been checked.
+	Certificate *proof.Certificate
+}
+
+func (m *Settled) Code(c *codec.Coder) {
+	m.Standing.Code(c)
+	c.Bool(&m.Keeps)
+	codec.Optional(c, &m.Certificate)
 }
 
 // An Ack says that a proof and its bytes are synced to disk.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A quota holds less: a block of 4 KB counts as 6. Over the quota, only so many names that are absent or deleted can be deleted without a wait (store-7). The store's index has version 5; one of version 4 is brought up to date without a rebuild.
 
-**Test.** `TestEmptyBlocksCannotFillDisksBeyondTheirQuota` in `e2e/outside`, `TestLargeUnfinishedWritesSpendAQuotaUntilTheyArePruned` in `e2e`, and `TestWhatMakesRoomCannotBeUsedToTakeIt` and `TestASpentCollectionMayDeleteWhatAMemberLacksButNotWithoutEnd` in `internal/protocol/quota`.
+**Test.** `TestEmptyBlocksCannotFillDisksBeyondTheirQuota` in `e2e/outside`, `TestLargeUnfinishedWritesSpendAQuotaUntilTheyArePruned` in `e2e`, and `TestWhatMakesRoomCannotBeUsedToTakeIt` and `TestASpentCollectionMayDeleteWhatAMemberLacksButNotWithoutEnd` in `internal/protocol/peer/quota`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** See there.
 
-**Test.** `TestWithThePublicTimersAPeerThatWasBrieflySilentCatchesUp` in `e2e/outside`, and `TestAMemberThatHasMissedWritesCatchesUpBeforeItsTurn` in `internal/protocol/repair`.
+**Test.** `TestWithThePublicTimersAPeerThatWasBrieflySilentCatchesUp` in `e2e/outside`, and `TestAMemberThatHasMissedWritesCatchesUpBeforeItsTurn` in `internal/protocol/peer/repair`.

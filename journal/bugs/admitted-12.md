@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** `ListFiled` has a new field. Each peer makes one more small call to a steward every half hour.
 
-**Test.** `TestALossEndsWhenItsRevisionIsPruned` and `TestAMemberResolvesAFiledLossThatItNeverReported` in `internal/protocol/repair`.
+**Test.** `TestALossEndsWhenItsRevisionIsPruned` and `TestAMemberResolvesAFiledLossThatItNeverReported` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** `AskClosed` and `Closed` have one more field each. A handover that needs a liar with such a proposal waits a lease.
 
-**Test.** `TestAWriterRevokedBeforeATermBeganCannotWriteInIt` in `e2e`; `TestAWriterRevokedBeforeATermGetsNothingCarriedOutOfIt`, `TestOnlyMembersThatWereReadySpeakForEarlierTerms` and `TestUnfinishedWritesToOtherBlocksAreNoCoverForAForgery` in `internal/protocol/cohort`.
+**Test.** `TestAWriterRevokedBeforeATermBeganCannotWriteInIt` in `e2e`; `TestAWriterRevokedBeforeATermGetsNothingCarriedOutOfIt`, `TestOnlyMembersThatWereReadySpeakForEarlierTerms` and `TestUnfinishedWritesToOtherBlocksAreNoCoverForAForgery` in `internal/protocol/peer/cohort`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A caller that keeps collecting can have a reply of 1 MiB kept for nine minutes. It is still dropped when memory is short.
 
-**Test.** `TestWhereOnSeveralSlowLinesSeesEveryCopy` in `e2e/outside`, as root, and `TestWhereAsksAgainForACopyThatTheOthersCrowdedOut` in `internal/protocol/survey`.
+**Test.** `TestWhereOnSeveralSlowLinesSeesEveryCopy` in `e2e/outside`, as root, and `TestWhereAsksAgainForACopyThatTheOthersCrowdedOut` in `internal/protocol/client/survey`.

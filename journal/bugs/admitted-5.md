@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** See there.
 
-**Test.** `TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved` and `TestAStrangerCanOfferASupersededRevisionOnlyWithItsBytes` in `internal/protocol/repair`, and `TestAWriterAloneCannotMakeANetworkDamaged` in `e2e`.
+**Test.** `TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved` and `TestAStrangerCanOfferASupersededRevisionOnlyWithItsBytes` in `internal/protocol/peer/repair`, and `TestAWriterAloneCannotMakeANetworkDamaged` in `e2e`.

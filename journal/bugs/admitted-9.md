@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. A handover in a long gap has fewer terms to ask. A gap that itself spans over 60 failed handovers is still cut short.
 
-**Test.** `TestAGapCanBeHealedForAsLongAsItIsLookedFor` in `internal/protocol/ledger`, and `TestAGapHealsWithoutTheTermsThatWereTakenOverSince` in `internal/protocol/cohort`.
+**Test.** `TestAGapCanBeHealedForAsLongAsItIsLookedFor` in `internal/protocol/steward/ledger`, and `TestAGapHealsWithoutTheTermsThatWereTakenOverSince` in `internal/protocol/peer/cohort`.

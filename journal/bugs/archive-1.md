@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** `Salvaged` has new fields, in version 4 of the protocol. A handover has one more note and sync. A store that has finished no handover since it was upgraded has no such note, so a move may be unsure of its cohort.
 
-**Test.** `TestOneSeedCannotSendAMoveToAFormerCohort` in `e2e`, and `TestACohortIsAccountedForByTheRulesOfAHandover` in `internal/protocol/survey`.
+**Test.** `TestOneSeedCannotSendAMoveToAFormerCohort` in `e2e`, and `TestACohortIsAccountedForByTheRulesOfAHandover` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestADiskThatIsEjectedWithItsMountPointDuringAnAddIsNotSavedAsDeleted` in `archive`.
+**Test.** The record of mounts has since given way to [a simpler rule](../mounts.md). `TestWhatGoesAwayDuringAnAddIsNotSavedAsDeleted` in `archive` tests that.

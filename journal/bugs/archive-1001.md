@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** `add` looks at the folders above each folder of the last revision.
 
-**Test.** `TestADiskThatHasLeftALinkToItsNewPlaceIsNotSavedAsDeleted` in `archive`.
+**Test.** The record of mounts has since given way to [a simpler rule](../mounts.md). `TestAFolderThatHasLostFilesAndKeepsNoneIsRefused` in `archive` tests that.

@@ -1,6 +1,6 @@
 # archive-1011: `wget -r` skips a subfolder that a stored page names as something else
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent test of the clients, on the real programs.
 
@@ -13,4 +13,6 @@ We tried to serve files as `application/octet-stream` when `wget` comes from a l
 
 **Cost.** `wget` no longer fetches what only another tag names, and the listings name every file.
 
-**Test.** `TestWgetCopiesASiteHoweverItsPagesLinkToFolders` in `e2e/outside`, with `-long`, which is expected to fail. `TestACopyHoldsOnlyWhatWasSaved` runs the documented command on the first case.
+**In the end.** `wget -r` is now refused, and [a revision comes as one file](../mirrors.md#wget-is-sent-to-one-file).
+
+**Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

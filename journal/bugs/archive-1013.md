@@ -1,6 +1,6 @@
 # archive-1013: `wget -r` cannot copy files with certain names
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent test of the clients, on the real programs.
 
@@ -12,4 +12,6 @@ Status: open.
 
 **Cost.** None.
 
-**Test.** `TestWgetCopiesFilesOfAnyName` in `e2e/outside`, with `-long`.
+**In the end.** `wget -r` is now refused, and [a revision comes as one file](../mirrors.md#wget-is-sent-to-one-file).
+
+**Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

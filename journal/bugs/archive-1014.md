@@ -1,6 +1,6 @@
 # archive-1014: On exFAT, `add` takes a folder whose files were moved out for an unmounted disk
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent test of the clients, on the real programs.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** The guess by a folder's age trusts its change time, which exFAT's FUSE driver leaves alone when a file is moved out.
 
-**Fix.** One was built in `f048f004`, and taken out before any release. On a FUSE disk, it skipped the guess if the [record of mounts](../mounts.md) did not name the folder. An independent test then had an absent disk's files saved as deleted, behind a bind mount and behind another card, which is worse than a refusal.
+**Fix.** The guess by age is gone. `add` [finds moved files by their bytes](../mounts.md).
 
-**Cost.** None.
+**Cost.** It reads the files that may have moved.
 
-**Test.** `TestAFolderOfAnExFATDiskMayBeEmptiedByMoves` in `archive` is marked.
+**Test.** `TestAFolderThatHasLostFilesAndKeepsNoneIsRefused` in `archive`.

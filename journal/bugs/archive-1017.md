@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** While the record cannot be read, an `add` in which every name at the top is new exits with 4, even if the tree never had a mount. With one cohort stalled, that hit 2 trees of 39. `--replace` gets past it.
 
-**Test.** `TestARecordOfMountsThatCannotBeReadIsNotTakenForNoneAtTheTop` in `archive`.
+**Test.** The record of mounts has since given way to [a simpler rule](../mounts.md). `TestAFolderThatHasLostFilesAndKeepsNoneIsRefused` in `archive` tests that.

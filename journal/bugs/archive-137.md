@@ -8,8 +8,8 @@ Status: no bug. Nothing is lost and no answer is wrong, and it was never promise
 
 **Cause.** The peers of that release kept no directory, so only their stewards know who sits in which cohort. Those stewards have version 2 of the ledger's rules and an older protocol. To guess the cohorts from the stores would let `move` say that nothing is left behind without having shown it.
 
-**Fix.** None. [The guide](../../docs/operating.md#upgrading) gives the way out: read everything with the old release, and store it in the new network.
+**Fix.** None. [The guide](../../docs/upgrading.md#older-networks) gives the way out: export from its peers' folders, and import that. A folder of 415 files came over so, when we tried it.
 
-**Cost.** The owner must read older revisions one at a time, if they are wanted.
+**Cost.** Such an export cannot show that it is whole.
 
 **Test.** `TestProofsMadeBy753a175StillVerify` in `proof`, and `TestAReceiptMadeBy753a175StillVerifies` and `TestAFolderStoredBy753a175IsStillRead` in `archive`.

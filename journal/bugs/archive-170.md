@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester of the clients and connectors, on the real programs.
+**Found by.** The trial of the clients and connectors, on the real programs.
 
 **How it showed.** Two callers wrote one block with `If-Match: *`. It existed throughout, but about seven writes in a hundred got 412, which says that it does not. It was the same with `If-None-Match` and a revision that had never been. That broke P18 and P80.
 

@@ -2,7 +2,7 @@
 
 Status: fixed, and amended by [archive-177](archive-177.md).
 
-**Found by.** The tester of the clients and connectors, on the real programs. The review of `b1b6fac` had seen it once, and had not traced it.
+**Found by.** The trial of the clients and connectors, on the real programs. The review of `b1b6fac` had seen it once, and had not traced it.
 
 **How it showed.** `rclone copy` exited with 0 and lacked every file such as `12:30.txt` that was directly below its URL, and `rclone sync` deleted good copies of those. A folder with such a name made the copy fail.
 

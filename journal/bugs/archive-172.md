@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-125](archive-125.md) had left.
 
-**Found by.** Two testers, on the real programs: the one of the clients and connectors, and the one who attacked archive-125's fix.
+**Found by.** Two trials, on the real programs: the one of the clients and connectors, and the one of archive-125's fix.
 
 **How it showed.** A program kept stamping a counter into both ends of a file through a memory mapping. `add` exited with 0, and had saved a file whose two ends had never been together. So it did with a file on exFAT that was overwritten and given its old time again.
 

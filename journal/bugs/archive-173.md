@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester of the clients and connectors, on the real programs.
+**Found by.** The trial of the clients and connectors, on the real programs.
 
 **How it showed.** The members of one chunk's cohort were paused. `rclone copy` exited with 0 and lacked a file called `LETTER`, and `rclone sync` deleted the good copy that it had. With `LETTER.pdf` it failed, as it should.
 

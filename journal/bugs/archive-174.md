@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester of the clients and connectors, with the real gateway and Chromium.
+**Found by.** The trial of the clients and connectors, with the real gateway and Chromium.
 
 **How it showed.** A file named `bin\setup` passed for `bin/setup`, or went unnoticed beside it. So did an added folder to which an added link led. The page said that the folder had exactly the receipt's files, and `lanternpost verify` exited with 7. That broke P42.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester of the clients and connectors, on the real programs.
+**Found by.** The trial of the clients and connectors, on the real programs.
 
 **How it showed.** A manifest was stored with its version set to 4. `ls` left it out with no warning, a strict list was fresh without it, its files gave 404, and `add` wrote over it. That broke P88.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester of the clients and connectors, with the real gateway and Chromium.
+**Found by.** The trial of the clients and connectors, with the real gateway and Chromium.
 
 **How it showed.** A page read a block while its cohort had a gap. After that had healed, each read still showed `Lanternpost-Gap: true`, beside `Lanternpost-Fresh: true`. That broke P83.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-171](archive-171.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** Three peers were killed, none of which held the folder's manifest. `logs/./12:00.txt` gave 503, and `rclone sync` deleted the mirror's copy and exited with 0.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-175](archive-175.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** `where` called such a folder held by all seven members, having checked only its manifest. `put` replaced it with no warning. The list at `/files/COLLECTION/` left it out, so `rclone sync` deleted the mirror's copy.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-172](archive-172.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A program took the two ends of a mapped file through the same few values every two milliseconds. In 11 of 80 runs `add` exited with 0, and had saved a pair of values that had never been in the file together.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of folders and moves, on the real programs.
+**Found by.** A trial of folders and moves, on the real programs.
 
 **How it showed.** A flag had been on, off, on and off, and was moved. In the old network it was then put on again, and pruned to that write. The next `move` exited with 0, and the new network went on serving "off" as fresh. A deletion was lost in the same way. The same happened with no write between the runs, if the first reached only members that had missed the last write. With content that did not repeat, the second run reported a conflict that there was not.
 A test then showed a sibling. A run that was shown fewer revisions than the one before could write an older revision above the newest that had been moved.
@@ -15,3 +15,5 @@ A write without a seal is the owner's or an earlier release's, and is still matc
 **Cost.** The ids have a new form, and no release had written the old one. `move` exits with 4 for a block that an earlier release moved, or whose newest content the owner put by hand, if the new or the old network has had something else since. It writes nothing there.
 
 **Test.** `TestASecondMoveBringsOverAWriteThatWasFollowedByAPrune`, `TestAMoveThatIsShownLessDoesNotRollBack`, `TestAMoveThatWasShownLessDoesNotLetTheNextUndoTheOwnersPut` and `TestAMovesMarkNeverPutsTwoRevisionsInTheWrongOrder` in `client`. `TestAMoveIsNotMisledByContentThatRepeats` runs random histories of two texts and deletions, and found this at its seeds 26, 41, 66 and 71. In the random histories an earlier release's move now writes no marks, as that of `b1b6fac` did not.
+
+**Since then.** An import has [taken the place of that mechanism](../export.md), and never writes over the owner without being told to. The tests above that served it are gone, and `TestAMoveThatSucceedsLeavesNothingBehindAndUndoesNothing` in `client` checks the promise after every run.

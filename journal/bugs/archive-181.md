@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of folders and moves, on the real programs.
+**Found by.** A trial of folders and moves, on the real programs.
 
 **How it showed.** A folder had forty folders of ten files each, and one page of its index could not be had. `restore` named one folder and said that the rest were restored, and `where` named the same one. Thirteen more were there and empty. The exit code of `restore` was rightly 4.
 

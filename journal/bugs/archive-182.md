@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of folders and moves, on the real programs.
+**Found by.** A trial of folders and moves, on the real programs.
 
 **How it showed.** A folder had a link `README` and a file `readme`. On exFAT, which has no links and ignores case, neither was restored. A link `Docs` did the same to a folder `docs`. Both were named.
 

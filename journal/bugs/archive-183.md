@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of folders and moves, on the real programs.
+**Found by.** A trial of folders and moves, on the real programs.
 
 **How it showed.** A target was read-only, with a link already right in it, and lacked a file in a folder below. The restore failed with "permission denied", and did not put that file back. It is the case of [archive-132](archive-132.md), with a link.
 

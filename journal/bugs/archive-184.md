@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of folders and moves, on the real programs.
+**Found by.** A trial of folders and moves, on the real programs.
 
 **How it showed.** A folder had `cA`, and a name with an overlong form of the same letters. After a restore to exFAT the first had the bytes of the second, and neither was named. A surrogate pair, as Java writes it, did the same to the character that it stands for.
 

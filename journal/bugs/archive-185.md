@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of folders and moves, on the real programs.
+**Found by.** A trial of folders and moves, on the real programs.
 
 **How it showed.** A folder was saved with the permissions 0700, and the page of the index that had its entry could not be had. The restore made it with 0755, and put its files in it.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the client's side, on the real programs.
+**Found by.** A trial of the client's side, on the real programs.
 
 **How it showed.** A writer deleted and rewrote a name three times a second. Up to 6 of 100 loads of its page said that the gateway was showing the past.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the client's side, on the real programs.
+**Found by.** A trial of the client's side, on the real programs.
 
 **How it showed.** With 18,000 revisions, "All revisions" warned that this was not what was saved.
 

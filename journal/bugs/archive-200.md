@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-173](archive-173.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** All the peers were paused for 14 s while `rclone sync` checked 3,000 files. It exited with 0, and had deleted eight of them from the mirror. Nothing in the network was lost, and every answer of the gateway was true.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-174](archive-174.md) had left.
 
-**Found by.** The tester who attacked that fix, with the real gateway and Chromium.
+**Found by.** An attack on that fix, with the real gateway and Chromium.
 
 **How it showed.** An untouched folder with a name in Latin-1 was said not to match its receipt. A folder to which such a file had been added was said to match, with no word of that blind spot.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester who attacked the fix of [reads-50](reads-50.md), on the real programs.
+**Found by.** An attack on the fix of [reads-50](reads-50.md), on the real programs.
 
 **How it showed.** A cohort had once been written off, and the owner had mended the list. Later it was paused for 12 s during an `add`, and that gap healed. From then on `ls` said that folders might be missing. That broke P33.
 

@@ -2,13 +2,13 @@
 
 Status: fixed. It is what [archive-184](archive-184.md) had left.
 
-**Found by.** The tester who attacked that fix, with the real programs and a real exFAT disk.
+**Found by.** An attack on that fix, with the real programs and a real exFAT disk.
 
 **How it showed.** A name with an overlong zero in it replaced the file that had the name up to there. One with a value above U+10FFFF replaced another. `restore` exited with 0.
 
 **Cause.** The driver ends a name at a zero, and keeps only twenty bits of such a value.
 
-**Fix.** The check for twins reads names so too. A tester then restored about 430 random names to the real disk with no wrong bytes, and found [archive-204](archive-204.md).
+**Fix.** The check for twins reads names so too. A trial then restored about 430 random names to the real disk with no wrong bytes, and found [archive-204](archive-204.md).
 
 **Cost.** None.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-203](archive-203.md) had left.
 
-**Found by.** The tester who attacked that fix, with the real programs and a real exFAT disk.
+**Found by.** An attack on that fix, with the real programs and a real exFAT disk.
 
 **How it showed.** `restore` exited with 0, and the folder could no longer be listed. After a new mount, even a file that had been there before gave an I/O error.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of moves, on the real programs.
+**Found by.** A trial of moves, on the real programs.
 
 **How it showed.** A block was deleted and pruned while two members were off, and was moved. A second run reached only those two. It wrote all thirty pruned revisions above the tombstone, and then the tombstone again. Strangers could read them by their numbers, and for a while as the newest.
 

@@ -2,7 +2,7 @@
 
 Status: fixed, and amended by [archive-215](archive-215.md) and [archive-220](archive-220.md).
 
-**Found by.** A tester of moves, on the real programs.
+**Found by.** A trial of moves, on the real programs.
 
 **How it showed.** The owner had put the last text but one in the new network. A run reached only members that had missed the last write, began to write the drafts, and was stopped. The block stayed on a draft, and every later run refused to touch it. The random histories had an excuse for just this case, which came with [archive-180](archive-180.md).
 
@@ -13,3 +13,5 @@ Status: fixed, and amended by [archive-215](archive-215.md) and [archive-220](ar
 **Cost.** While a cohort is unsure, the history of a block that the owner has written in the new network is not moved. A run that is sure, or that was given `--accept-handover` or `--accept-gap`, still leaves an older text on top if it is stopped, until the next run.
 
 **Test.** `TestAShortMoveThatIsStoppedDoesNotBuryTheOwnersPut`, `TestAMoveThatCannotGoOnPutsBackTheOwnersPutThatAStoppedOneBuried` and `TestAMoveDoesNotBuryTheOwnersPutForWantOfTheSameBytes` in `client`.
+
+**Since then.** An import has [taken the place of that mechanism](../export.md), and never writes over the owner without being told to. The tests above that served it are gone, and `TestAMoveThatSucceedsLeavesNothingBehindAndUndoesNothing` in `client` checks the promise after every run.

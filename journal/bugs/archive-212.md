@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of moves, on the real programs.
+**Found by.** A trial of moves, on the real programs.
 
 **How it showed.** A flag had been on and off, and was moved. The owner put it on in the new network. Every later `move` reported a conflict, though the guide says that it does not for a block that has been wholly moved.
 

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** None.
 
 **Test.** `TestAMoveNeverUsesAnIDThatIsInTheLog` in `client`.
+
+**Since then.** An import has [taken the place of that mechanism](../export.md), and never writes over the owner without being told to. The tests above that served it are gone, and `TestAMoveThatSucceedsLeavesNothingBehindAndUndoesNothing` in `client` checks the promise after every run.

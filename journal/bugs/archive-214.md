@@ -2,7 +2,7 @@
 
 Status: fixed. It was what [archive-221](archive-221.md) had left.
 
-**Found by.** The tester who found [archive-210](archive-210.md), by reading the code.
+**Found by.** The trial that found [archive-210](archive-210.md), by reading the code.
 
 **How it showed.** On the real programs, two of seven members were off while a block was deleted and pruned. A run that reached only those two moved the pruned revisions, and exited with 4. Anybody could read them until the next run, which reached all seven.
 

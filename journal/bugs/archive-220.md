@@ -2,7 +2,7 @@
 
 Status: fixed, and amended by [archive-244](archive-244.md). It is what [archive-211](archive-211.md) had left.
 
-**Found by.** The developer who gave the random histories back the case that [archive-215](archive-215.md) names.
+**Found by.** The work that gave the random histories back the case that [archive-215](archive-215.md) names.
 
 **How it showed.** A run that had accepted a short list was killed while it wrote drafts over the owner's put. In about a quarter of such histories, the next run left a draft on top. It either reported a conflict, or succeeded, if it was shown no more than had been moved.
 
@@ -13,3 +13,5 @@ Status: fixed, and amended by [archive-244](archive-244.md). It is what [archive
 **Cost.** One more log of such a block.
 
 **Test.** `TestTheRunAfterAKilledOneThatAcceptedAShortListPutsBackTheOwnersPut` and `TestAMoveWithNothingLeftToWritePutsBackTheOwnersPut` in `client`.
+
+**Since then.** An import has [taken the place of that mechanism](../export.md), and never writes over the owner without being told to. The tests above that served it are gone, and `TestAMoveThatSucceedsLeavesNothingBehindAndUndoesNothing` in `client` checks the promise after every run.

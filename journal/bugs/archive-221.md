@@ -2,7 +2,7 @@
 
 Status: fixed. It was a part of [archive-214](archive-214.md), whose fix has since replaced this one and its tests.
 
-**Found by.** The tester who found [archive-210](archive-210.md), by reading the code.
+**Found by.** The trial that found [archive-210](archive-210.md), by reading the code.
 
 **How it showed.** A run that was shown neither a deletion nor the prune after it moved the pruned revisions. A later run that was shown both wrote the tombstone, and exited with 0. The copies could still be read by their numbers.
 

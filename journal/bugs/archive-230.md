@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the clients, on the real programs.
+**Found by.** A trial of the clients, on the real programs.
 
 **How it showed.** The owner added a folder in the new network, and then ran `move`. That exited with 4 over the list of folders, and `ls` showed only the new folder. After the owner had put the old list, as the guide advised, `move` exited with 0 and `ls` showed only the old folders. Both lists were called fresh.
 
@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** The earlier revisions of such a part are not moved, though their proofs are kept. Every later run reads the old list again, and gives the new one that gap again. A program that calls `Client.Move` itself still gets the conflict, and must call `Archive.MergeList`.
 
 **Test.** `TestAFolderThatIsAddedBeforeAMoveDoesNotHideTheOldOnes` in `e2e/outside`, and `TestOnlyTheRevisionsThatCountAreTakenFromAnOldList` and `TestAMergeThatFailsAnywhereIsFinishedByTheNextAndKeepsTheGap` in `archive`.
+
+**Since then.** Each folder has [a label of its own](../catalogue.md), so a move merges no list. `Archive.MergeList` and its tests are gone.

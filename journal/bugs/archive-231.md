@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-204](archive-204.md) had left.
 
-**Found by.** A tester of the clients, with the real programs and a real exFAT disk.
+**Found by.** A trial of the clients, with the real programs and a real exFAT disk.
 
 **How it showed.** `restore` exited with 0. After a name with a lone high surrogate, each listing of its folder ended the driver, until the disk was mounted again. A file or folder whose name was an overlong form of `.` or `..` was in no listing.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the clients, with the real programs and a real exFAT disk.
+**Found by.** A trial of the clients, with the real programs and a real exFAT disk.
 
 **How it showed.** The receipt had `README` and `readme` with equal bytes, and the folder had `README` and `intruder`. `verify` exited with 0.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the clients, on the real programs.
+**Found by.** A trial of the clients, on the real programs.
 
 **How it showed.** After a whole move, the owner changed one block and deleted another, and the new cohort lost its disks. From the owner's home, every later `move` exited with 4, and its JSON did not say `gap`. From a new home it exited with 0 and said nothing, and both blocks were fresh with their old content.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the clients, on the real programs.
+**Found by.** A trial of the clients, on the real programs.
 
 **How it showed.** With no fault. A folder whose name had nine parts or more was 404, also with `?strict`. One whose name began with a slash was 400. And `rclone copy` of a collection exited with 0, and left out a folder whose name had both `/` and `／`, or `x/y` if there was also `x／y`.
 

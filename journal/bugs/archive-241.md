@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-231](archive-231.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A stored name had a slash in a form that UTF-8 forbids. `restore` onto exFAT exited with 0, and the folder could then be neither listed nor removed.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. The fix of [archive-240](archive-240.md) had widened it.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** With the folders `x／y` and `x/y`, or `c%2Fd` and `c/d`, a path that the first lacked was served from the second, as fresh. With the folders `.` and `．`, `rclone copy` left out the first.
 

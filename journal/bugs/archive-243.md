@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-233](archive-233.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** The owner pruned a block after a whole move, the new cohort lost its disks, and the owner wrote the block again. `move` then copied the pruned revision anew, with exit code 0 and no flag. In the same way it wrote the old drafts of the list of folders over a list that had been merged and mended, so that `ls` was short if that run was stopped.
 

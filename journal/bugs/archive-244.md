@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-220](archive-220.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A run was killed while it wrote drafts over the owner's puts. The next reached only members that had never had those blocks. It exited with 4 and named none of them, and strict reads went on giving the drafts.
 
@@ -13,3 +13,5 @@ Status: fixed. It is what [archive-220](archive-220.md) had left.
 **Cost.** One more log for each such block. It needs the same folder for `--proofs` as the stopped run had.
 
 **Test.** `TestTheOwnersPutIsPutBackThoughTheOldNetworkNoLongerShowsTheBlock` in `client`, and `TestAMoveFindsTheBlocksThatAnEarlierRunBegan` in `internal/app/cli`. Both need the new code.
+
+**Since then.** An import has [taken the place of that mechanism](../export.md), and never writes over the owner without being told to. The tests above that served it are gone, and `TestAMoveThatSucceedsLeavesNothingBehindAndUndoesNothing` in `client` checks the promise after every run.

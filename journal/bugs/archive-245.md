@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [archive-221](archive-221.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A short run copied revisions that had been pruned, and the owner pruned the new network before the move was whole. The last run dropped the copies, and left that order, which had the same content.
 

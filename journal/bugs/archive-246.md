@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester who attacked [archive-244](archive-244.md), on the real programs.
+**Found by.** An attack on [archive-244](archive-244.md), on the real programs.
 
 **How it showed.** The owner deleted blocks in the new network just after a move had found nothing there. The move exited with 0, and the blocks could be read. A `put` at that moment was rightly a conflict.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It came with the fix of [archive-243](archive-243.md).
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A run with `--accept-gap` was killed while it wrote drafts over the owner's puts. The next run, without the flag, exited with 4 and left the drafts on top.
 
@@ -13,3 +13,5 @@ Status: fixed. It came with the fix of [archive-243](archive-243.md).
 **Cost.** None.
 
 **Test.** `TestTheOwnersPutIsPutBackThoughTheNewCohortOnceHadAGap` in `client`.
+
+**Since then.** An import has [taken the place of that mechanism](../export.md), and never writes over the owner without being told to. The tests above that served it are gone, and `TestAMoveThatSucceedsLeavesNothingBehindAndUndoesNothing` in `client` checks the promise after every run.

@@ -1,6 +1,6 @@
 # archive-313: The added folder's own permissions and time are not kept
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent test of the clients, on the real programs.
 
@@ -8,11 +8,9 @@ Status: open.
 
 **Cause.** The manifest has no place for them.
 
-**Fix.** None was tried. It takes a new format of manifest, which `df229703` and its reading rooms could not read.
+**Fix.** Version 4 of the manifest has them. A target that was there already keeps its own, except with `--sync`, since it may be a home folder.
 A block beside the manifest, like the [record of mounts](../mounts.md), would leave them able to read. But the manifest's proof and receipt would not cover it, and any writer could change what an old revision restores.
 
-**Cost.** None.
+**Cost.** Earlier verifiers and reading rooms cannot read such a folder.
 
 **Test.** `TestTheTopFoldersPermissionsComeBack` in `archive`.
-
-**Meanwhile.** Make the target first, with the permissions that it should have.

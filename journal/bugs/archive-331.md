@@ -1,6 +1,6 @@
 # archive-331: `move` can take a cohort that was cut off until its write-off for the newest
 
-Status: open.
+Status: a limit of [the threat model](../../docs/design.md#threat-model).
 
 **Found by.** Reading the code, while fixing [archive-325](archive-325.md).
 

@@ -1,6 +1,6 @@
 # archive-425: `wget -r` leaves a listing in the place of a stored `index.html`
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent test of the clients.
 
@@ -16,4 +16,6 @@ Not tried: a listing could link to every folder below it, so that all listings c
 
 **Cost.** None so far.
 
-**Test.** `TestWgetKeepsAStoredIndexPageWithItsDefaults` in `e2e/outside`, with `-long`, which is expected to fail. `TestACopyHoldsOnlyWhatWasSaved` has the flag.
+**In the end.** `wget -r` is now refused, and [a revision comes as one file](../mirrors.md#wget-is-sent-to-one-file).
+
+**Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

@@ -1,6 +1,6 @@
 # archive-430: A mirror is stuck once a file has become a folder, or the reverse
 
-Status: open. Listed as `gateway/3`.
+Status: a part of the limit [archive-427](archive-427.md). Listed as `gateway/3`.
 
 **Found by.** An independent test of the gateway.
 

@@ -14,4 +14,4 @@ A mount point that was removed or made anew leaves the same tree as a deletion d
 
 **Cost.** Each folder is opened once more, and a part of the last index is read for each old, empty one. Another copy of the tree that never had those entries needs `--replace` too, and so does a folder that was emptied while the last `add` ran.
 
-**Test.** `TestATreeThatIsPartlyUnmountedDoesNotReplaceItsFolder` in `archive`. Its marked form deleted the file, and so asked for a true deletion to be refused.
+**Test.** The record of mounts has since given way to [a simpler rule](../mounts.md). `TestAFolderThatHasLostFilesAndKeepsNoneIsRefused` in `archive` tests that.

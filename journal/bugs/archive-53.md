@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If the clock is set back between a vote that could not be taken back and the next, it takes one more vote to use up the first one's serial.
 
-**Test.** `TestAVoteIsNotCalledCarriedBecauseAnEarlierOneWasTakenBack` and `TestAVoteIsNotCalledCarriedBecauseAnotherHasOvertakenIt` in `internal/protocol/council`.
+**Test.** `TestAVoteIsNotCalledCarriedBecauseAnEarlierOneWasTakenBack` and `TestAVoteIsNotCalledCarriedBecauseAnotherHasOvertakenIt` in `internal/protocol/common/council`.

@@ -1,6 +1,6 @@
 # archive-601: With `--reject`, `wget` skips files of a broken listing behind a caching proxy
 
-Status: open.
+Status: fixed.
 
 **Found by.** The test of [archive-602](archive-602.md).
 
@@ -12,4 +12,6 @@ Status: open.
 
 **Cost.** None so far.
 
-**Test.** `TestWgetSkipsNoFileOfARejectedListingBehindACache` in `e2e/outside`, with `-long`, which is expected to fail.
+**In the end.** `wget -r` is now refused, and [a revision comes as one file](../mirrors.md#wget-is-sent-to-one-file).
+
+**Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

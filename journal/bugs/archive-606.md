@@ -13,4 +13,6 @@ We tried a second cookie with a tab in its name, which would come back from a ja
 
 **Cost.** None so far.
 
+We took the cookie out when `wget` got [a redirect to the revision](../mirrors.md#wget-is-sent-to-one-file), and took that for enough. It is only within one run, so the cookie is back.
+
 **Test.** `TestWgetWithSavedCookiesGetsAChangedFileAtOnce` in `e2e/outside`, with `-long`, which is expected to fail.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. While the stewards hear some peer, each chunk is still tried, since that peer may hold it.
 
-**Test.** `TestARestoreStopsFetchingOnceOnlyStewardsAnswer` in `archive`, and `TestADiagnosisSaysWhetherThereIsAnySignOfAPeer` in `internal/protocol/survey`.
+**Test.** `TestARestoreStopsFetchingOnceOnlyStewardsAnswer` in `archive`, and `TestADiagnosisSaysWhetherThereIsAnySignOfAPeer` in `internal/protocol/client/survey`.

@@ -1,6 +1,6 @@
 # archive-763: A mirror of `:webdav:NAME/PATH` can switch to another folder
 
-Status: open.
+Status: a part of the limit [archive-427](archive-427.md).
 
 **Found by.** It was admitted with [archive-436](archive-436.md).
 

@@ -1,6 +1,6 @@
 # archive-764: `wget -r -c` takes an older listing of the same length for the newest
 
-Status: open.
+Status: fixed.
 
 **Found by.** It was admitted with [archive-602](archive-602.md) and [archive-434](archive-434.md).
 
@@ -12,4 +12,6 @@ Status: open.
 
 **Cost.** None.
 
-**Test.** `TestWgetTakesNoOlderListingOfTheSameLengthForTheNewest` in `e2e/outside`, with `-long`.
+**In the end.** `wget -r` is now refused, and [a revision comes as one file](../mirrors.md#wget-is-sent-to-one-file).
+
+**Test.** `TestACopyHoldsOnlyWhatWasSaved` in `e2e/outside`, with `-long`.

@@ -1,6 +1,6 @@
 # archive-765: `restore` can replace the files of a home whose key is not in sight
 
-Status: open.
+Status: fixed.
 
 **Found by.** It was admitted with [archive-640](archive-640.md).
 
@@ -8,10 +8,8 @@ Status: open.
 
 **Cause.** A home is known by its key.
 
-**Fix.** A stored backup of a home has no key either. If its other files made a home, a restore of that backup could not be resumed or repeated.
+**Fix.** `restore` [replaces only what some revision has](../restoring.md) at that path, so it need not recognise the home. An earlier fix, in `20f0755c`, knew a home by its other files, and was taken out because it refused ordinary folders and backups.
 
-One was built in `20f0755c`, and taken out before any release. It knew a home or a store by its other files, unless the folder that was being restored had those too. An independent test found that it refused ordinary folders with a genesis file and `grants`, that it stopped a resumed restore which lacked one page of its index, and that it refused repeated restores of some backups. One home's backup still went over another's keyless home, since the two look alike.
-
-**Cost.** None.
+**Cost.** With `--overwrite`, such a home's files are still replaced.
 
 **Test.** `TestARestoreLeavesAHomesFilesAloneWhereNoKeyIsInSight` in `archive`.

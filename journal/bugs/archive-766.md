@@ -1,6 +1,6 @@
 # archive-766: On an overlay over tmpfs, `add` misses another user's mapping
 
-Status: open.
+Status: fixed.
 
 **Found by.** It was admitted with [archive-179](archive-179.md).
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** There neither a lease nor a time shows such a mapping, and `/proc` shows other users' processes only to root.
 
-**Fix.** None was tried, since the kernel gives no other sign. To refuse would stop every `add` on such a disk but root's.
+**Fix.** On such a disk `add` refuses unless it runs as root, since the kernel gives no other sign.
 
-**Cost.** None.
+**Cost.** Others must add a copy from a disk or a tmpfs.
 
 **Test.** `TestAnOwnerNoticesAnotherUsersMappingOnAnOverlayInMemory` in `archive`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The chunks that were uploaded before such a refusal stay.
 
-**Test.** `TestADiskThatIsAwayForAPartOfAnAddIsNotSavedAsEmpty` and `TestATreeThatIsEmptiedDuringAnAddDoesNotReplaceItsFolder` in `archive`.
+**Test.** The record of mounts has since given way to [a simpler rule](../mounts.md). `TestWhatGoesAwayDuringAnAddIsNotSavedAsDeleted` in `archive` tests that.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The condition names the tombstone that was read, or asks for no revision at all. Only a live base can be repeated by an order to prune.
 
-**Cost.** A prune of the deleted name during the `add` is a conflict. In a gap any tombstone still meets the condition, since a read may not show which is left.
+**Cost.** Only an unbroken chain of orders that repeat the tombstone, such as a sweep writes, is no conflict. In a gap any tombstone still meets the condition, since a read may not show which is left.
 
 **Test.** `TestAnAddUnderAFreeNameOverlooksNoRival` in `archive`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** With a long `--timeout`, a vote that the ledger never applies takes most of that time to fail.
 
-**Test.** `TestAVoteWaitsForASlowLedgerUntilItIsTimeToTakeItBack` in `internal/protocol/council`.
+**Test.** `TestAVoteWaitsForASlowLedgerUntilItIsTimeToTakeItBack` in `internal/protocol/common/council`.

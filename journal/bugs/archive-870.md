@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A mount point that holds a marker [is missed](archive-920.md) if the last revision has no record, or if it is still a bind mount.
 
-**Test.** `TestAnOldFolderWithOtherFilesIsNotTakenForAMountPoint` in `archive`. `TestAMountPointWithAMarkerInItIsKnownToo` had no mount in it, and so demanded this very refusal. Its first tree now has one.
+**Test.** The record of mounts has since given way to [a simpler rule](../mounts.md). `TestAFolderThatHasLostFilesAndKeepsNoneIsRefused` in `archive` tests that.

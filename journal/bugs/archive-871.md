@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Three small reads at once in such an `add`, which waits out a timeout if one of their cohorts is stalled.
 
-**Test.** `TestReplacingADiskByItsCopyClearsEveryRecordOfMounts` in `archive`.
+**Test.** The record of mounts has since given way to [a simpler rule](../mounts.md). `TestAFolderThatHasLostFilesAndKeepsNoneIsRefused` in `archive` tests that.

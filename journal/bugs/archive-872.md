@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The revision stays without a record until an `add` can save one.
 
-**Test.** `TestARecordOfMountsThatCannotBeSavedStopsOnlyANewRevision` in `archive`.
+**Test.** The record of mounts has since given way to [a simpler rule](../mounts.md). `TestAFolderThatHasLostFilesAndKeepsNoneIsRefused` in `archive` tests that.

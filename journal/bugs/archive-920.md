@@ -1,6 +1,6 @@
 # archive-920: `add` misses an unmounted disk behind a marker file if no record tells of it
 
-Status: open.
+Status: fixed.
 
 **Found by.** It was admitted with [archive-870](archive-870.md).
 
@@ -8,10 +8,8 @@ Status: open.
 
 **Cause.** `add` then sees an old folder with other files in it, just as it does in the second of two releases of a site.
 
-**Fix.** The fix of [archive-625](archive-625.md) refused such folders, and was taken out because it [refused ordinary trees](archive-870.md). Nothing on the disk or in such a revision tells the two apart. For bind mounts the record would have to name each disk, which changes its format, and a disk's device number can change at any boot.
+**Fix.** The fix of [archive-625](archive-625.md) refused such folders, and was taken out because it [refused ordinary trees](archive-870.md). Now `add` [refuses any subfolder](../mounts.md) that has lost files and keeps none as it was, and `--remove` confirms it.
 
-**Cost.** None.
+**Cost.** The second of two releases of a site needs that flag.
 
-**Test.** `TestAMountPointWithAMarkerIsKnownWhereNoRecordTells` in `archive`.
-
-**Meanwhile.** Add each tree once with its disks mounted. In a container, keep the bare mount point empty.
+**Test.** `TestAFolderThatHasLostFilesAndKeepsNoneIsRefused` in `archive`.

@@ -1,6 +1,6 @@
 # faults-2: A crowd of twenty times what narrow lines carry leaves its block unreadable
 
-Status: open. It is mended up to about three times what the lines carry, and partly at ten.
+Status: open. With [holders beside the members](../hot-blocks.md#holders-beside-the-members), from 34% to 98% of the reads are served where the lab has processors to spare. We called it fixed on the strength of that, too soon: on four cores its test served none of 1,221. What follows is the earlier work.
 
 **Found by.** The review from outside of `b1b6fac`.
 
@@ -26,4 +26,4 @@ So a run goes one way or the other whatever the readers do, and we kept none of 
 
 **Test.** `TestACrowdOfTwentyTimesWhatNarrowLinesCarryIsPartlyServed` in `internal/lab/run` is marked. `TestACrowdOfThreeTimesWhatNarrowLinesCarryIsServed` there, and `TestMembersWhoseLinesAreFullOfHeadsTurnAwayTheSameReaders` in `internal/flow`, show what is mended.
 
-**Meanwhile.** If dozens of readers a second want one large block whose members have uplinks of 2 Mbit/s or less, most are refused until the crowd has gone; nothing is lost, so read it later or through a gateway.
+**Meanwhile.** If dozens of readers a second want one large block whose members have uplinks of 2 Mbit/s or less, a third of them or more may be refused, and all if the peers are short of processors too; nothing is lost, so read it later or through a gateway.

@@ -1,6 +1,6 @@
 # faults-3: Reads on real lines take longer than 200 ms at p99
 
-Status: open. We traced it and mended two faults, and the bound is still missed.
+Status: open. We traced it, mended two faults and rebuilt the reader, and the bound is still missed.
 
 **Found by.** The review from outside of `b1b6fac`.
 
@@ -34,12 +34,14 @@ No read that we looked at waited for a dead member's head once t had confirmed, 
 | the fixes of faults-20 and transport-29 | 238 | 696 |
 | those, and nobody is taken for dead until more than f heads have come | 215 | 655 |
 
-The last row but one is the product. In that one run it made up about half of what the tail of large reads had grown by. None of these reaches the bound.
+The last row but one became the product. In that one run it made up about half of what the tail of large reads had grown by. None of these reaches the bound.
 
-We tried three mends of the reader that takes late members for dead. Today, one quick head has 14 of 16 pieces sent twice. To count on a member's pieces again once its head has come leaves 4 to 10, since by then they have been asked for. To take nobody for dead until t heads have come leaves none, and to wait for f+1 leaves none while at most f are quick. Both are three lines in `silentAt`, and the simulator's tests pass with them. But `TestACrowdOfAnySizeIsServedQuicklyWhileItsBlockIsRewritten` then failed four runs in six with the first and six in a hundred with the second, so we kept neither. Its slowest reads came while some members thought the block hot and others did not, or waited for a cache that was filling. That has to be mended first.
+We tried three mends of the reader that takes late members for dead. Without them, one quick head had 14 of 16 pieces sent twice. To count on a member's pieces again once its head has come leaves 4 to 10, since by then they have been asked for. To take nobody for dead until t heads have come leaves none, and to wait for f+1 leaves none while at most f are quick. Both are three lines in `silentAt`, and the simulator's tests pass with them. But `TestACrowdOfAnySizeIsServedQuicklyWhileItsBlockIsRewritten` then failed four runs in six with the first and six in a hundred with the second, so we kept neither. Its slowest reads came while some members thought the block hot and others did not, or waited for a cache that was filling. That has to be mended first.
+
+**Where it stands.** All of the above is of the reader that [gathering](../gather.md) has since replaced. With 60 peers, in [runs taken in turn](../yardstick.md#the-runs-behind-earlier-figures), the p99 of small reads in `town` was 207 and 186 ms in the two valid runs of `9e5e5842`, against 211, 250 and 209 at `7df0df12`. That of large reads was 291 and 311, against 573, 713 and 705. So small reads are about at the bound, and large ones are over it. In the two valid runs of `home`, small reads took 291 and 287, and large ones 3,244 and 2,916. In those of `world` they took 430 and 455, and 959 and 1,081. No read failed in any of the six. [performance.md](../../docs/performance.md#three-networks) has the method and the targets.
 
 **Cost.** None.
 
-**Test.** `TestReadsInTownTakeAtMost200msAtP99WhileRepairRuns` in `internal/lab/run` is marked, and so is `TestPiecesThatAreOnTheirWayAreNotAskedForAgainBecauseAFewHeadsAreQuick` in `internal/protocol/quorum`.
+**Test.** `TestReadsInTownTakeAtMost200msAtP99WhileRepairRuns` in `internal/lab/run` is marked. The reader no longer takes late members for dead, which `TestPiecesThatAreOnTheirWayAreNotAskedForAgainBecauseAFewHeadsAreQuick` in `internal/protocol/client/quorum` checks; see [gathering a block](../gather.md).
 
-**Meanwhile.** At 50 ms and 50 Mbit/s, with a tenth of the peers dead, one first read in a hundred takes over 0.23 s for a small block and over 0.7 s for a large one, and on busy lines of 20 Mbit/s with loss a large read can take over ten seconds; the answers are right, so allow for the wait and try again.
+**Meanwhile.** At 50 ms and 50 Mbit/s, with a tenth of the peers dead, one first read in a hundred takes over about 0.2 s for a small block and 0.3 s for a large one, and on busy lines of 20 Mbit/s with loss about 0.3 s and 3 s; the answers are right, so allow for the wait.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A seat that is being written is compared every 15 s, and up to six more times afterwards. An idle seat makes no more calls than before.
 
-**Test.** `TestWithThePublicTimersAPeerThatWasBrieflySilentCatchesUp` in `e2e/outside`, and `TestAMemberThatHasMissedWritesCatchesUpBeforeItsTurn` in `internal/protocol/repair`.
+**Test.** `TestWithThePublicTimersAPeerThatWasBrieflySilentCatchesUp` in `e2e/outside`, and `TestAMemberThatHasMissedWritesCatchesUpBeforeItsTurn` in `internal/protocol/peer/repair`.

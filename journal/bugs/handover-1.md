@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A conditional write that meets a real standoff while a member is silent takes over four seconds.
 
-**Test.** `TestDistantMembersDoNotLetTwoLiarsPassOffARevokedWritersProposal` and `TestARevokedWritersProposalFromAnEarlierTermHoldsUpNoWrite` in `internal/protocol/quorum`.
+**Test.** `TestDistantMembersDoNotLetTwoLiarsPassOffARevokedWritersProposal` and `TestARevokedWritersProposalFromAnEarlierTermHoldsUpNoWrite` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A handover that does need fewer witnesses can take twice as long as its copying, and a lease.
 
-**Test.** `TestALongHandoverDoesNotComeToBelieveALoneLiar` in `internal/protocol/cohort`.
+**Test.** `TestALongHandoverDoesNotComeToBelieveALoneLiar` in `internal/protocol/peer/cohort`.

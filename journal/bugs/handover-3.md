@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestLiarsOfTwoTermsDoNotAddUpToWitnessesForARevokedWriter` in `internal/protocol/cohort`.
+**Test.** `TestLiarsOfTwoTermsDoNotAddUpToWitnessesForARevokedWriter` in `internal/protocol/peer/cohort`.

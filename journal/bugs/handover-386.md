@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a handover first [waits for the absent](handover-441.md), with a gap. Conditional writes of that one block then fail until the bytes turn up or a plain `put` or `delete` supersedes the proposal. A liar whom a handover cannot do without can bring that about for an unfinished write, where before it could bring about a gap.
 
-**Test.** `TestARottenWriteIsCarriedOverBareOnlyToPreventAWriteOff` in `internal/protocol/cohort`, and `TestAScrubFindsRotInAnUnsavedWrite` in `internal/protocol/repair`.
+**Test.** `TestRotInAnUnsavedWriteHoldsUpNoHandover` in `internal/protocol/peer/cohort`, and `TestAScrubFindsRotInAnUnsavedWrite` in `internal/protocol/peer/repair`.

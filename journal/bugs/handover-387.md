@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A note of some 40 bytes for each missing term. Partial searches of different members do not add up: a gap heals only if more than f members each meet t old members while they are seated.
 
-**Test.** `TestAGapHealsThoughItsMembersNeverRunAtOnce` and `TestMembersThatHaveFilledAGapPassThatOn` in `internal/protocol/cohort`.
+**Test.** `TestAGapHealsThoughItsMembersNeverRunAtOnce` and `TestMembersThatHaveFilledAGapPassThatOn` in `internal/protocol/peer/cohort`.

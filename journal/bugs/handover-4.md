@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestABackupOnAFullDiskDoesNotPassForACrashAtItsSecondStart` in `internal/protocol/membership`, and `TestABackupThatCannotSaveItsNewIDIsCaughtAgain` in `internal/storage/store`.
+**Test.** `TestABackupOnAFullDiskDoesNotPassForACrashAtItsSecondStart` in `internal/protocol/peer/membership`, and `TestABackupThatCannotSaveItsNewIDIsCaughtAgain` in `internal/storage/store`.

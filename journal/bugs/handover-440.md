@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** A handover carried the proposal over without bytes after only a lease and a quarter. Nothing undoes that, and `df229703` never merges a member that has such a proposal.
 
-**Fix.** If the return of the absent would make that needless, a member waits for them for half of the time until a write-off.
+**Fix.** A member then waited for the absent for half of the time until a write-off. That opened a gap, which is [handover-441](handover-441.md), and was undone once no member could be on `df229703`.
 
-**Cost.** The cohort has a gap meanwhile, as it had under `df229703`. That is [handover-441](handover-441.md).
+**Cost.** The one block can again refuse conditional writes after such an outage.
 
-**Test.** `TestARottenWriteIsCarriedOverBareOnlyToPreventAWriteOff` in `internal/protocol/cohort`.
+**Test.** `TestRotInAnUnsavedWriteHoldsUpNoHandover` in `internal/protocol/peer/cohort`, in which two members that return within a lease make it needless.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Stand-ins fetch the bytes sooner.
 
-**Test.** `TestACohortWhoseMembersHaveJustLostTheirDisksWaitsForNobody` in `internal/protocol/ledger`.
+**Test.** `TestACohortWhoseMembersHaveJustLostTheirDisksWaitsForNobody` in `internal/protocol/steward/ledger`.

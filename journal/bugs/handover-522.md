@@ -13,4 +13,4 @@ No cure without a level was found. Members can stop the old rule's clock only by
 
 **Cost.** A new level, below which the bug remains. A write-off can come 45 minutes later with the public timings, and at most 3.75 hours later.
 
-**Test.** `TestAGapIsNotWrittenOffWhileThoseWhoHaveReturnedAreMerged` and `TestMembersThatKeepReturningDelayAWriteOffOnlySoLong` in `internal/protocol/ledger`.
+**Test.** `TestAGapIsNotWrittenOffWhileThoseWhoHaveReturnedAreMerged` and `TestMembersThatKeepReturningDelayAWriteOffOnlySoLong` in `internal/protocol/steward/ledger`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more round trip for the write after a failed one. The ledger's rules change.
 
-**Test.** `TestWritesThatFailedForWantOfRoomCostNoTerm` in `e2e/outside`, `TestDisksThatTakeNoWritesCostNoGap` in `e2e`, and `TestFullDisksAloneOpenNoGap` in `internal/protocol/ledger`.
+**Test.** `TestWritesThatFailedForWantOfRoomCostNoTerm` in `e2e/outside`, `TestDisksThatTakeNoWritesCostNoGap` in `e2e`, and `TestFullDisksAloneOpenNoGap` in `internal/protocol/steward/ledger`.

@@ -23,6 +23,8 @@ We found no single fix to blame. In one traced run of each version, about as man
 - We skipped the look-up of lateness when a member acknowledges a block's newest revision. In two runs, 26 and 24% missed.
 - On top of that, we left a quarter of their rate to senders that have wasted their credit. In two runs, 9 and 25% missed.
 
+Giving writes a larger share [costs many more reads than it saves writes](../reads-first.md) in a plain overload. We did not try that in a siege.
+
 **Cost.** None.
 
 **Test.** `TestASiegeFromAThousandAddressesFailsAtMostAFifthOfTheWrites` in `internal/lab/run` is marked.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestALogLeavesOutWhatAnOrderInItHasPruned` in `internal/protocol/quorum`, and the rule `a prune is carried out` in `e2e/outside`.
+**Test.** `TestALogLeavesOutWhatAnOrderInItHasPruned` in `internal/protocol/client/quorum`, and the rule `a prune is carried out` in `e2e/outside`.

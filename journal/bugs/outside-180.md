@@ -12,4 +12,4 @@ Status: fixed. It lost nothing and gave no wrong answer.
 
 **Cost.** A page of strays for which orders were fetched takes two more round trips, and a sync at each member.
 
-**Test.** `TestAFormerHolderLetsGoOfABlockThatKeepsBeingPruned` and `TestAFormerHolderLetsGoOfABlockThatIsPrunedFasterThanItCanAsk` in `internal/protocol/repair`. `TestAFetchedOrderIsKeptUntilTheCohortHasIt` and `TestAnOrderThatIsReleasedAtOnceStillPrunesWhatWasSetAside` guard the fix. On the real programs, with a prune about every half second, `leave` ended after 31 s; without the fix it was still waiting after 100 s.
+**Test.** `TestAFormerHolderLetsGoOfABlockThatKeepsBeingPruned` and `TestAFormerHolderLetsGoOfABlockThatIsPrunedFasterThanItCanAsk` in `internal/protocol/peer/repair`. `TestAFetchedOrderIsKeptUntilTheCohortHasIt` and `TestAnOrderThatIsReleasedAtOnceStillPrunesWhatWasSetAside` guard the fix. On the real programs, with a prune about every half second, `leave` ended after 31 s; without the fix it was still waiting after 100 s.

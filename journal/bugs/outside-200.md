@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Each handover begins one synced write of the file of routes later. That file has the directory too, and seats that come together share a write. If the peer's home is stalled, it opens no new term, even if its store is on another disk; its leases are still renewed. A member whose disk refuses the file can still forget a route in a crash.
 
-**Test.** `TestAMemberHasSavedItsRouteBeforeItVotes`, `TestHeartbeatsGoOnAndTheTermWaitsWhileItsRouteIsBeingSaved`, `TestAFullDiskHoldsUpNoTermAndGetsTheRouteOnceItHasRoom`, `TestARouteThatANeighbourBringsIsSavedToo` and `TestAPeersFirstDirectoryIsSavedAtOnce` in `internal/protocol/membership`.
+**Test.** `TestAMemberHasSavedItsRouteBeforeItVotes`, `TestHeartbeatsGoOnAndTheTermWaitsWhileItsRouteIsBeingSaved`, `TestAFullDiskHoldsUpNoTermAndGetsTheRouteOnceItHasRoom`, `TestARouteThatANeighbourBringsIsSavedToo` and `TestAPeersFirstDirectoryIsSavedAtOnce` in `internal/protocol/peer/membership`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The reply to `AskStatus` has 32 more bytes for each seat, and `AskParts` is a new message. A survey of a busy network takes up to a second longer.
 
-**Test.** `TestAMissedPruneDoesNotHideMissedWritesFromTheVerdict` in `e2e/outside`; `TestVerdictNamesWhatIsWrong`, `TestWritesInFlightNeitherAreNorHideADifferenceBetweenMembers` and `TestAMemberOfABusyCohortThatShowsNoPartsIsNotComplete` in `internal/protocol/survey`.
+**Test.** `TestAMissedPruneDoesNotHideMissedWritesFromTheVerdict` in `e2e/outside`; `TestVerdictNamesWhatIsWrong`, `TestWritesInFlightNeitherAreNorHideADifferenceBetweenMembers` and `TestAMemberOfABusyCohortThatShowsNoPartsIsNotComplete` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One new message, `FetchPendingPiece`. A handover with much pending takes up to four more round trips.
 
-**Test.** `TestSlowMembersCanHandOverALargeProposal` in `internal/protocol/cohort`. `TestASavedUploadIsOnFiveDisks` in `e2e/outside` showed it when the crash left such a proposal.
+**Test.** `TestSlowMembersCanHandOverALargeProposal` in `internal/protocol/peer/cohort`. `TestASavedUploadIsOnFiveDisks` in `e2e/outside` showed it when the crash left such a proposal.

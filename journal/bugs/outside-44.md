@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member remembers up to 256 such tombstones for each seat and collection that has no room. It checks a proposal's signature before it refuses it for the quota, or for its writer.
 
-**Test.** `TestWhatRepairBringsDoesNotUseUpAnOwnersDeletes` in `internal/protocol/quota`, `TestAStrangerCannotUseUpAnOwnersDeletes` in `internal/protocol/cohort`, and `TestTheMixedLoadIsToldOfEveryGap` in `e2e/outside`, with `-long`.
+**Test.** `TestWhatRepairBringsDoesNotUseUpAnOwnersDeletes` in `internal/protocol/peer/quota`, `TestAStrangerCannotUseUpAnOwnersDeletes` in `internal/protocol/peer/cohort`, and `TestTheMixedLoadIsToldOfEveryGap` in `e2e/outside`, with `-long`.

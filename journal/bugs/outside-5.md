@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a read takes two more round trips when it finds nothing.
 
-**Test.** `TestARevisionThatAClientHasSavedIsNeverAbsentToIt` in `e2e/outside`, and `TestARevisionThatAClientHasSeenIsAbsentOnlyOnceItIsPruned` in `internal/protocol/quorum`.
+**Test.** `TestARevisionThatAClientHasSavedIsNeverAbsentToIt` in `e2e/outside`, and `TestARevisionThatAClientHasSeenIsAbsentOnlyOnceItIsPruned` in `internal/protocol/client/quorum`.

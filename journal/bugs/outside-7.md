@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A voter that has released its copies can report a true clash with an unconditional write only once it has taken over again (writes-6).
 
-**Test.** `TestAStandInThatCopiesACohortTwiceReportsNoClash` in `e2e/outside`, and `TestACopyThatAVoterGetsForASecondTimeIsNoClash` in `internal/protocol/repair`.
+**Test.** `TestAStandInThatCopiesACohortTwiceReportsNoClash` in `e2e/outside`, and `TestACopyThatAVoterGetsForASecondTimeIsNoClash` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestWhatTheLedgerHasConfirmedIsListedBeforeWhatLiarsAllege` in `internal/protocol/survey`, and `TestALiarsFindingsDoNotPushThoseOfOtherKindsOffThePage` in `internal/app/dashboard`.
+**Test.** `TestWhatTheLedgerHasConfirmedIsListedBeforeWhatLiarsAllege` in `internal/protocol/client/survey`, and `TestALiarsFindingsDoNotPushThoseOfOtherKindsOffThePage` in `internal/app/dashboard`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAMembersAcknowledgementCountsOnlyOnce` in `internal/protocol/quorum`.
+**Test.** `TestAMembersAcknowledgementCountsOnlyOnce` in `internal/protocol/client/quorum`.

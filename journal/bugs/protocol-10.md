@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** `Proofs` has a new field, in version 4 of the protocol. A log of a busy cohort takes up to a second longer.
 
-**Test.** `TestALogThatFewerThanTMembersListedIsNotPassedOffAsWhole`, `TestOneLiarCannotHideABlocksHistory` and `TestOnlyMembersOfTheOpenTermConfirmALog` in `internal/protocol/quorum`.
+**Test.** `TestALogThatFewerThanTMembersListedIsNotPassedOffAsWhole`, `TestOneLiarCannotHideABlocksHistory` and `TestOnlyMembersOfTheOpenTermConfirmALog` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A read by revision that is not strict says `fresh: false` even of the newest revision.
 
-**Test.** `TestAReadOfAReplacedRevisionIsNotFresh` and `TestAStrictReadOfARevisionSucceedsOnlyWhileItIsTheNewest` in `internal/protocol/quorum`.
+**Test.** `TestAReadOfAReplacedRevisionIsNotFresh` and `TestAStrictReadOfARevisionSucceedsOnlyWhileItIsTheNewest` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneLiarCannotSendAReaderFromCacheToCacheForEver` in `internal/protocol/quorum`.
+**Test.** `TestOneLiarCannotSendAReaderFromCacheToCacheForEver` in `internal/protocol/client/quorum`.

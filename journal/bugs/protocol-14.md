@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneLiarCannotDragOutAHandoverThatMeetsARevokedWritersProposal` in `internal/protocol/cohort`.
+**Test.** `TestOneLiarCannotDragOutAHandoverThatMeetsARevokedWritersProposal` in `internal/protocol/peer/cohort`.

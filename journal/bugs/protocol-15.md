@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write with no route waits for three members where it waited for one, and takes a round trip more if a guide shows the charter itself.
 
-**Test.** `TestOneFalseGuideOfFiveCannotStopAWrite`, `TestOneFalseGuideOfFiveCannotStopALog`, `TestTwoLiarsCannotSpoilAWritersAddressesOfTheOtherFive` and `TestTwoLiarsCannotKeepAReaderFromTheOtherFive` in `internal/protocol/quorum`.
+**Test.** `TestOneFalseGuideOfFiveCannotStopAWrite`, `TestOneFalseGuideOfFiveCannotStopALog`, `TestTwoLiarsCannotSpoilAWritersAddressesOfTheOtherFive` and `TestTwoLiarsCannotKeepAReaderFromTheOtherFive` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A proposal has one more optional field. A collection can pass its quota by up to 16 MiB in each term of a cohort, in copies of writes that it had begun within the quota.
 
-**Test.** `TestAPrunePassesAfterAWriteThatRanIntoTheQuota`, `TestAPrunePassesHoweverManyMembersHaveTheWriteThatRanIntoTheQuota` and `TestFinishingIsNoWayRoundAQuota` in `internal/protocol/quorum`.
+**Test.** `TestAPrunePassesAfterAWriteThatRanIntoTheQuota`, `TestAPrunePassesHoweverManyMembersHaveTheWriteThatRanIntoTheQuota` and `TestFinishingIsNoWayRoundAQuota` in `internal/protocol/client/quorum`.

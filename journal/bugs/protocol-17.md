@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The store has one more note. If more than f members have lost a proof that nobody else has, the block's log is unconfirmed until that revision is pruned.
 
-**Test.** `TestAMemberThatHasLostAProofDoesNotConfirmThatThereIsNoSuchRevision` and `TestANewerProofDoesNotMakeAMemberForgetThatItHasLostAnOlderOne` in `internal/protocol/cohort`, and `TestAHoleThatWasFilledDoesNotComeBackWhenItsBlockIsReleased` in `internal/storage/store`.
+**Test.** `TestAMemberThatHasLostAProofDoesNotConfirmThatThereIsNoSuchRevision` and `TestANewerProofDoesNotMakeAMemberForgetThatItHasLostAnOlderOne` in `internal/protocol/peer/cohort`, and `TestAHoleThatWasFilledDoesNotComeBackWhenItsBlockIsReleased` in `internal/storage/store`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAWriteIfAbsentDoesNotConflictWithATombstone` in `internal/protocol/quorum`.
+**Test.** `TestAWriteIfAbsentDoesNotConflictWithATombstone` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A promise has one more optional field. A write that a rival with another key has begun to finish stands back for it twice.
 
-**Test.** `TestARevokedWriterCannotMakeAFalseConditionHold` and `TestAWritersCopyOfALostWriteIsNotTakenForItsSuccess` in `internal/protocol/quorum`.
+**Test.** `TestARevokedWriterCannotMakeAFalseConditionHold` and `TestAWritersCopyOfALostWriteIsNotTakenForItsSuccess` in `internal/protocol/client/quorum`.

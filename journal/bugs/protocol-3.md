@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more round trip for a write that is shown such a seq. A request for a permit now names a seq.
 
-**Test.** `TestASavedWriteCannotComeBackAboveALaterOne` and `TestOneLiarCannotPushAWriteBeyondTheLastSeq` in `internal/protocol/quorum`.
+**Test.** `TestASavedWriteCannotComeBackAboveALaterOne` and `TestOneLiarCannotPushAWriteBeyondTheLastSeq` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAConflictDoesNotEndAGap` and `TestALiarsOldProposalCannotEndAGap` in `internal/protocol/quorum`.
+**Test.** `TestAConflictDoesNotEndAGap` and `TestALiarsOldProposalCannotEndAGap` in `internal/protocol/client/quorum`.

@@ -1,6 +1,6 @@
 # protocol-479: An exported proof becomes unanchored once its stewards have been replaced
 
-Status: open. Listed as `K18`.
+Status: fixed, in that `verify` says `unchecked`, and `--refresh` settles it. It was listed as `K18`.
 
 **Found by.** It was admitted before, and had no test.
 
@@ -8,7 +8,7 @@ Status: open. Listed as `K18`.
 
 **Cause.** The bridge that a proof then needs is made only at the change of stewards. See [the decision](../bridges.md).
 
-**Fix.** None exists for files that have been exported. Retired stewards can sign a false epoch that has the form of a true one, and the file has nothing else to show which it is. So the genesis file would have to tell them apart unaided, which takes some bytes for every epoch that there ever was.
+**Fix.** See [the decision](../bridges.md#when-no-bridge-can-be-checked). Offline, nothing can anchor a file that has been exported. Retired stewards can sign a false epoch that has the form of a true one, and the file has nothing else to show which it is. So the genesis file would have to tell them apart unaided, which takes some bytes for every epoch that there ever was.
 Stewards' keys that are erased as time passes could cure later files. That takes a new kind of signature and proof, and was not tried.
 An independent review found that this holds for the genesis alone. The two cases without a stamp are not covered by this argument.
 
@@ -19,4 +19,4 @@ An independent review found that this holds for the genesis alone. The two cases
 
 **Cost.** None.
 
-**Test.** `TestAnExportedProofStaysAnchoredWhenItsStewardsAreReplaced` in `proof`.
+**Test.** `TestAnExportedProofIsUncheckedOnceItsStewardsAreReplacedUntilItHasItsBridges` in `proof`, and `TestProofsStayAnchoredAfterEveryStewardIsReplacedAndTheRetiredCannotForge` in `cmd/lanternpost`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Each look takes one more round trip. A `grant` that changes nothing now needs a quorum of stewards too.
 
-**Test.** `TestARevocationThatSucceedsHasStoppedTheWriter` in `e2e`, and `TestALiarAndAStewardThatIsBehindCannotPassOffAnOldEntry` in `internal/protocol/council`.
+**Test.** `TestARevocationThatSucceedsHasStoppedTheWriter` in `e2e`, and `TestALiarAndAStewardThatIsBehindCannotPassOffAnOldEntry` in `internal/protocol/common/council`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One new message, `FetchPending`.
 
-**Test.** `TestOneWritersEmptyProposalsCannotHoldUpAHandover`, `TestOneWritersSmallProposalsCannotHoldUpAHandover` and `TestOneWritersMiddlingProposalsCannotHoldUpAHandover` in `internal/protocol/cohort`, and `TestAWritersUnfinishedProposalsDoNotStopItsCohort` in `e2e`.
+**Test.** `TestOneWritersEmptyProposalsCannotHoldUpAHandover`, `TestOneWritersSmallProposalsCannotHoldUpAHandover` and `TestOneWritersMiddlingProposalsCannotHoldUpAHandover` in `internal/protocol/peer/cohort`, and `TestAWritersUnfinishedProposalsDoNotStopItsCohort` in `e2e`.

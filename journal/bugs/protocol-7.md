@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneLiarsAnswerToADraftCannotStopLargeWrites` in `internal/protocol/quorum`.
+**Test.** `TestOneLiarsAnswerToADraftCannotStopLargeWrites` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write that one or two members outbid, while others refuse it for another reason, takes one more round trip to try again.
 
-**Test.** `TestOneLiarCannotMakeAWriterGiveUpOnDistantMembersForEver` in `internal/protocol/quorum`.
+**Test.** `TestOneLiarCannotMakeAWriterGiveUpOnDistantMembersForEver` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a call takes one more round trip, or half a second if over f members are silent.
 
-**Test.** `TestOneLiarWithTheProofOfAnInterruptedWriteCannotStopStrictReads`, `TestOneLiarWithTheProofOfAnInterruptedFirstWriteCannotStopAllReads` and `TestOneLiarsLogCannotRaiseAFloorBeyondAllThatTheCohortServes` in `internal/protocol/quorum`.
+**Test.** `TestOneLiarWithTheProofOfAnInterruptedWriteCannotStopStrictReads`, `TestOneLiarWithTheProofOfAnInterruptedFirstWriteCannotStopAllReads` and `TestOneLiarsLogCannotRaiseAFloorBeyondAllThatTheCohortServes` in `internal/protocol/client/quorum`.

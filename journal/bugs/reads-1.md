@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestLiarsOfTwoTermsDoNotAddUpToAKeptRevision` in `internal/protocol/quorum/tally`.
+**Test.** `TestLiarsOfTwoTermsDoNotAddUpToAKeptRevision` in `internal/protocol/client/quorum/tally`.

@@ -17,6 +17,6 @@ A read goes on while a leaver says that it has the bytes and has not let the rea
 
 **Cost.** A leaver that lies, and is busy for ever, can put off a refusal until the read's timeout. While members are fetching, reads and `where` may ask leavers that are long dead, and `where` lists them as unheard. It takes three upgraded members to help.
 
-**What is left.** A member that has reported the revision as lost again names only those who left within the write-off time. If five members of seven have done so, the read is refused. Two did so in the case, through [repair-1031](repair-1031.md), which has been fixed since.
+**What is left.** A member that has reported the revision as lost again names only those who left within the write-off time. If five members of seven have done so, the read is refused. Two did so in the case, through [repair-1031](repair-1031.md), which has been fixed since. Since [verdict-2300](verdict-2300.md) it also names those that have lately shown it a sample.
 
-**Test.** `TestAMemberNamesThoseWhoHaveLeftForAsLongAsItIsFetching` in `internal/protocol/repair`; `TestAReadBearsWithLeaversThatAreBusy` in `internal/protocol/quorum`.
+**Test.** `TestAMemberNamesThoseWhoHaveLeftForAsLongAsItIsFetching` in `internal/protocol/peer/repair`; `TestAReadBearsWithLeaversThatAreBusy` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more small request to a member that is slow with its copy. A holder whose proof alone takes over five seconds is still not heard, which matters only if more than f members have lost a saved revision.
 
-**Test.** `TestABlockIsNotCalledAbsentWhileItsLoneHolderIsSendingIt` in `internal/protocol/quorum`.
+**Test.** `TestABlockIsNotCalledAbsentWhileItsLoneHolderIsSendingIt` in `internal/protocol/client/quorum`.

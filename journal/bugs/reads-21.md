@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A liar can again hold up such a read by its own round trip, but only while fewer than t other members confirm it.
 
-**Test.** `TestAReadThatWouldBeRefusedWaitsForTheSlowMembersThatItNeeds` in `internal/protocol/quorum`.
+**Test.** `TestAReadThatWouldBeRefusedWaitsForTheSlowMembersThatItNeeds` in `internal/protocol/client/quorum`.

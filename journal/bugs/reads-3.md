@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A log takes a round trip more while some member has never answered.
 
-**Test.** `TestASearchThatWasCutShortDoesNotStopLaterWrites` and `TestLiarsWhoDoNotListCannotKeepALogFromAMemberWithAFalseAddress` in `internal/protocol/quorum`.
+**Test.** `TestASearchThatWasCutShortDoesNotStopLaterWrites` and `TestLiarsWhoDoNotListCannotKeepALogFromAMemberWithAFalseAddress` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A few more requests to busy members from a reader or a repairer whose transfer is slow.
 
-**Test.** `TestALiarThatTricklesDoesNotKeepAReaderFromMembersThatWereBusy` in `internal/protocol/quorum`. `TestLiarsThatDragOutTheirRefusalsCannotKeepAFetchGoing` in `internal/protocol/fetch` guards the other side.
+**Test.** `TestALiarThatTricklesDoesNotKeepAReaderFromMembersThatWereBusy` in `internal/protocol/client/quorum`. `TestLiarsThatDragOutTheirRefusalsCannotKeepAFetchGoing` in `internal/protocol/common/gather` guards the other side.

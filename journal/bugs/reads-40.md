@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such an attempt takes one round trip more, or two.
 
-**Test.** `TestLiarsWhoGiveAPermitCannotKeepAWriteFromAMemberWithAFalseAddress` in `internal/protocol/quorum`.
+**Test.** `TestLiarsWhoGiveAPermitCannotKeepAWriteFromAMemberWithAFalseAddress` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If a newer charter then seats that peer after all, one copy has been fetched twice.
 
-**Test.** `TestAReadDoesNotCountOnAFormerMemberThatGuidesStillName` in `internal/protocol/quorum`. The large run was not repeated.
+**Test.** `TestAReadDoesNotCountOnAFormerMemberThatGuidesStillName` in `internal/protocol/client/quorum`. The large run was not repeated.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member that takes a request and never answers gives this message too.
 
-**Test.** `TestAReadThatRunsOutOfTimeInAFetchDoesNotSayThatNobodyServesTheBytes` in `internal/protocol/quorum`.
+**Test.** `TestAReadThatRunsOutOfTimeInAFetchDoesNotSayThatNobodyServesTheBytes` in `internal/protocol/client/quorum`.

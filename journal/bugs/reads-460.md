@@ -12,4 +12,4 @@ Status: fixed. Listed as `disks/10`.
 
 **Cost.** The refusal of a lost revision takes two more round trips, or about half a second more if leavers are silent. A member names only its cohort's latest leavers.
 
-**Test.** `TestABlockIsReadWhileOnlyItsLeaversHaveTheBytes` and `TestALargeBlockComesFromItsLeaversWhateverLiarsName` in `internal/protocol/quorum`; `TestAMemberThatIsStillFetchingNamesThoseWhoHaveLeft` in `internal/protocol/repair`.
+**Test.** `TestABlockIsReadWhileOnlyItsLeaversHaveTheBytes` and `TestALargeBlockComesFromItsLeaversWhateverLiarsName` in `internal/protocol/client/quorum`; `TestAMemberThatIsStillFetchingNamesThoseWhoHaveLeft` in `internal/protocol/peer/repair`.

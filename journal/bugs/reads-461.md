@@ -12,4 +12,4 @@ Status: fixed. Listed as `commit/1`.
 
 **Cost.** A cohort that is wholly silent costs a listing 9 s, where it cost 3.
 
-**Test.** `TestAPageWaitsForRepliesThatQueueOnASlowLine` and `TestAPageWaitsWhileHonestRepliesMoveAndNoLonger` in `internal/protocol/catalogue`.
+**Test.** `TestAPageWaitsForRepliesThatQueueOnASlowLine` and `TestAPageWaitsWhileHonestRepliesMoveAndNoLonger` in `internal/protocol/client/catalogue`.

@@ -12,4 +12,4 @@ Status: fixed. Listed as `disks/7`.
 
 **Cost.** With the stewards down, a read of a deleted block was refused after 10 s or its `--timeout`, until [reads-891](reads-891.md) brought back the 2 s.
 
-**Test.** `TestAReadOfADeletedBlockWaitsForAHandoverAsLongAsItsCallerAllows` and `TestTheLogOfADeletedBlockIsListedWhileNoTermIsOpen` in `internal/protocol/quorum`.
+**Test.** `TestAReadOfADeletedBlockWaitsForAHandoverAsLongAsItsCallerAllows` and `TestTheLogOfADeletedBlockIsListedWhileNoTermIsOpen` in `internal/protocol/client/quorum`.

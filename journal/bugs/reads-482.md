@@ -1,6 +1,6 @@
 # reads-482: A writer and five former members can pass off a forgery as fresh and anchored to a reader on their old route
 
-Status: open. Listed as `stewards-21`.
+Status: a limit of [the threat model](../../docs/design.md#threat-model). Listed as `stewards-21`.
 
 **Found by.** It is what [stewards-21](stewards-21.md) had left.
 
@@ -12,4 +12,4 @@ Status: open. Listed as `stewards-21`.
 
 **Cost.** None.
 
-**Test.** `TestFormerMembersCannotPassOffAForgeryAsFresh` in `internal/protocol/quorum`.
+**Test.** `TestFormerMembersCannotPassOffAForgeryAsFresh` in `internal/protocol/client/quorum`.

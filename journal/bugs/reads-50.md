@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** Two testers on the real programs, one of the core and one of the promises.
+**Found by.** Two trials on the real programs, one of the core and one of the promises.
 
 **How it showed.** A block had three saved revisions. Its members were paused, and it was written once more in an incomplete term. `log` then listed one revision with no caveat, `?log&strict` passed as fresh, and the preview of a prune said that nothing would go. The same held after a write-off. If an old revision was left, `?log` said both `gap` and fresh.
 

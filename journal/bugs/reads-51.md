@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the client, on the real programs.
+**Found by.** A trial of the client, on the real programs.
 
 **How it showed.** A block had 45,000 revisions on a healthy network. `log` and `prune` exited with 4 after ten seconds, and `?log` gave 503.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If more than f members fail or lie, a liar that the log needs can take up to five seconds for every 32 real revisions, as a slow member could. `--timeout` bounds that.
 
-**Test.** `TestALogGoesOnWhileThePagesThatItNeedsKeepComing` in `internal/protocol/quorum`, and `TestALongLogIsNotCutOffWhileItsPagesKeepComing` in `client`.
+**Test.** `TestALogGoesOnWhileThePagesThatItNeedsKeepComing` in `internal/protocol/client/quorum`, and `TestALongLogIsNotCutOffWhileItsPagesKeepComing` in `client`.

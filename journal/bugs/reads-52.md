@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the client, on the real programs.
+**Found by.** A trial of the client, on the real programs.
 
 **How it showed.** Sixty slow readers of a log of 5,000 revisions took a gateway with a cache of 64 MiB to 1,190 MiB. They needed no token.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It came with the fix of [reads-52](reads-52.md).
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** While one cohort was paused, 33 readers asked for logs of its blocks. The log of a block in a healthy cohort then took 41 s, and 11 s under `--timeout 3s`. That broke P82.
 
@@ -12,4 +12,4 @@ Status: fixed. It came with the fix of [reads-52](reads-52.md).
 
 **Cost.** A long log that gets no turn within ten seconds is refused. Short logs no longer wait for each other, so 600 at once took a gateway to about 450 MB, where they had taken 112. The package `client` has one more call, `LogWith`.
 
-**Test.** `TestLogsOfSilentCohortsDoNotHoldUpOthers` in `internal/app/gateway`, which needs the new code, and the end of `TestALongLogIsNotCutOffWhileItsPagesKeepComing` in `client`. In the tester's own case the healthy log now took 0.01 s.
+**Test.** `TestLogsOfSilentCohortsDoNotHoldUpOthers` in `internal/app/gateway`, which needs the new code, and the end of `TestALongLogIsNotCutOffWhileItsPagesKeepComing` in `client`. In the trial's own case the healthy log now took 0.01 s.

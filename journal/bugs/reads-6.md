@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** About 28 more small requests for each cohort, and one more timeout if any peer is silent.
 
-**Test.** `TestASalvageDoesNotStopAtMembersWhoSleptThroughTheirReplacement` in `internal/protocol/survey`.
+**Test.** `TestASalvageDoesNotStopAtMembersWhoSleptThroughTheirReplacement` in `internal/protocol/client/survey`.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the promises, on the real programs.
+**Found by.** A trial of the promises, on the real programs.
 
 **How it showed.** One member's disk took no writes. `prune` succeeded and `log` no longer listed the revisions, but `get --revision` returned one of them in 43 reads of 43.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a read takes one more round trip. A member that says that it lacks the revision and then keeps silent can add half a second, or a few round trips, unless t others have it. The copy is still returned if no order comes in that time, as when its holders are cut off or too busy, since peers answer this request after reads. So it is to a caller that has set `AnyHolder`, if the copy comes first.
 
-**Test.** `TestAPrunedRevisionIsNotReadFromMembersThatHaveKeptIt` and `TestOnlyAnOrderThatPrunesARevisionOutweighsItsLoneHolder` in `internal/protocol/quorum`.
+**Test.** `TestAPrunedRevisionIsNotReadFromMembersThatHaveKeptIt` and `TestOnlyAnOrderThatPrunesARevisionOutweighsItsLoneHolder` in `internal/protocol/client/quorum`.

@@ -2,7 +2,7 @@
 
 Status: fixed, and amended by [reads-62](reads-62.md). It is what [reads-60](reads-60.md) had left.
 
-**Found by.** A tester of the promises, on the real programs.
+**Found by.** A trial of the promises, on the real programs.
 
 **How it showed.** Two members were down during a `prune`. Then they were back, and the other five were down. `get --revision` from the home that had pruned returned the revision, with exit code 0.
 

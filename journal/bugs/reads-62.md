@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [reads-61](reads-61.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** As in reads-61, but from another home, which had got the order by `get` and `log`.
 

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more flag and JSON field. An upgraded peer goes through its index once, when it is first asked for a list.
 
-**Test.** `TestAMembersOwnVoteShowsThatItFinishedItsHandover` in `internal/protocol/repair`, `TestACohortThatCannotShowItsHandoverIsToldApartAndNotWaitedFor` in `internal/protocol/survey`, and `TestAcceptingAHandoverAcceptsNoOtherDoubt` in `internal/app/cli`.
+**Test.** `TestAMembersOwnVoteShowsThatItFinishedItsHandover` in `internal/protocol/peer/repair`, `TestACohortThatCannotShowItsHandoverIsToldApartAndNotWaitedFor` in `internal/protocol/client/survey`, and `TestAcceptingAHandoverAcceptsNoOtherDoubt` in `internal/app/cli`.

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** A read handed the proof to the other members only after it had returned, if its program still ran.
 
-**Fix.** If fewer than t members show the revision, the read first sends the proof to the others, and waits until t have it, for up to half a second or a few round trips. [reads-742](reads-742.md) is what is left.
+**Fix.** If fewer than t members show the revision, the read first sends the proof to the others, and waits until t have it, for up to half a second or a few round trips. [reads-742](reads-742.md) was what that left.
 
 **Cost.** A read that crosses a write, or meets members who lag or deny, can take one more round trip and a sync.
 
-**Test.** `TestAFreshReadIsNoOlderThanTheOneBefore` in `internal/protocol/quorum`.
+**Test.** `TestAFreshReadIsNoOlderThanTheOneBefore` in `internal/protocol/client/quorum`.

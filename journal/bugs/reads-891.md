@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One probe for such a read, shared by all that wait on one cohort. If the stewards fail after it, the read waits out its call. While they work, the list of folders waits for a handover that holds up a deleted folder.
 
-**Test.** `TestAReadOfADeletedBlockWaitsLongOnlyIfAHandoverCanEnd` in `internal/protocol/quorum`, which has the bound of 3 s again.
+**Test.** `TestAReadOfADeletedBlockWaitsLongOnlyIfAHandoverCanEnd` in `internal/protocol/client/quorum`, which has the bound of 3 s again.

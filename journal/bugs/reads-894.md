@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If the leavers are silent, a read spends up to two more searches, about a second, before it falls back or is refused.
 
-**Test.** `TestASearchForLeaversThatRanOutOfTimeIsMadeAgain` in `internal/protocol/quorum`.
+**Test.** `TestASearchForLeaversThatRanOutOfTimeIsMadeAgain` in `internal/protocol/client/quorum`.

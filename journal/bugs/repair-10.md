@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestALateBatchThatEndsInJunkDoesNotCrashTheFetcher` in `internal/protocol/repair`.
+**Test.** `TestALateBatchThatEndsInJunkDoesNotCrashTheFetcher` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Bytes that their honest holders refuse for that long are reported until they come. The day is one of trying ([repair-130](repair-130.md)), and outlasts a restart ([repair-131](repair-131.md)).
 
-**Test.** `TestNoNumberOfMembersThatPleadBusyHidesALossForGood` in `internal/protocol/repair`.
+**Test.** `TestNoNumberOfMembersThatPleadBusyHidesALossForGood` in `internal/protocol/peer/repair`.

@@ -18,8 +18,8 @@ Busy former holders are now asked what they hold, and more than f of them vouch 
 
 **Cost.** While revisions are late, a seat's fetching can stand still for two timeouts of 3 s, twice in a handover's wait, if members and leavers are silent. A report can come that much later, or one sweep later if a leaver has just been found. An unmet leaver that is busy for ever makes the wait four times as long, as a met one did. More than f leavers that claim the bytes and are busy for ever put the report off for a day, as more than f members can, even if they sat in different terms.
 
-**What is left.** If at most f leavers have the bytes, and are too busy to send them for four waits, the loss is still reported until the bytes come. They cannot be told from liars. The verdict in the first case can also be `damaged` with no loss open, before the fix as well as after it. That is [verdict-1100](verdict-1100.md).
+**What was left.** If at most f leavers had the bytes, and were too busy to send them for four waits, the loss was still reported. That is [verdict-2300](verdict-2300.md). The verdict in the first case could also be `damaged` with no loss open, which is [verdict-1100](verdict-1100.md).
 
-**Test.** `TestANewcomerAsksALeaverThatItsHandoverDidNotMeet`, `TestALeaverThatIsFoundLateIsTriedBeforeALossIsReported`, `TestBusyLeaversPutOffAReportForLongOnlyIfMoreThanFVouch` and `TestAnUnmetLeaverThatIsDeadOrLiesDoesNotHideALoss` in `internal/protocol/repair`.
+**Test.** `TestANewcomerAsksALeaverThatItsHandoverDidNotMeet`, `TestALeaverThatIsFoundLateIsTriedBeforeALossIsReported`, `TestBusyLeaversPutOffAReportForLongOnlyIfMoreThanFVouchOrOneShowsTheBytes` and `TestAnUnmetLeaverThatIsDeadOrLiesDoesNotHideALoss` in `internal/protocol/peer/repair`.
 
-**Seen since.** In one independent run the leavers were paused for 90 s. About 54 s after they had resumed, a third newcomer reported 11 losses, which reached the ledger while all 14 peers ran. That was not traced.
+**Seen since.** In one independent run the leavers were paused for 90 s. About 54 s after they had resumed, a third newcomer reported 11 losses, which reached the ledger while all 14 peers ran. That is [verdict-2300](verdict-2300.md) too.

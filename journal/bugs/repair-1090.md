@@ -14,4 +14,4 @@ No saved write was lost. The bytes were still on the disk, set aside, and the pe
 
 **Cost.** One sync for each such copy, in background jobs. That includes each new order that a former member fetches. In an independent test, a peer that had missed 300 prunes took about 100 s to leave from a disk with syncs of 200 ms, where it had taken 42.
 
-**Test.** `TestAnAdoptedProofThatCompletesACopyIsSyncedAtOnce`, `TestAFetchedOrderThatCompletesACopyIsSyncedAtOnce` and `TestACopyThatIsMendedFromItsTwinIsSyncedAtOnce` in `internal/protocol/repair`. The proof that is fetched for its stamp goes through the same function as the first two, and has no test of its own.
+**Test.** `TestAnAdoptedProofThatCompletesACopyIsSyncedAtOnce`, `TestAFetchedOrderThatCompletesACopyIsSyncedAtOnce` and `TestACopyThatIsMendedFromItsTwinIsSyncedAtOnce` in `internal/protocol/peer/repair`. The proof that is fetched for its stamp goes through the same function as the first two, and has no test of its own.

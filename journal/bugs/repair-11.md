@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneLiarCannotKeepItsNeighboursFromReconcilingWithEachOther`, `TestAFullMemberDoesNotKeepItsNeighboursFromReconcilingWithEachOther` and `TestALiarDoesNotKeepARelaxedHandoverFromItsHonestSources` in `internal/protocol/repair`.
+**Test.** `TestOneLiarCannotKeepItsNeighboursFromReconcilingWithEachOther`, `TestAFullMemberDoesNotKeepItsNeighboursFromReconcilingWithEachOther` and `TestALiarDoesNotKeepARelaxedHandoverFromItsHonestSources` in `internal/protocol/peer/repair`.

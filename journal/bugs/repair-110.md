@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The question is longer, and is asked less often.
 
-**Test.** `TestASlowLiarCannotHoldUpInheritingOfRivals` in `internal/protocol/repair`.
+**Test.** `TestASlowLiarCannotHoldUpInheritingOfRivals` in `internal/protocol/peer/repair`.

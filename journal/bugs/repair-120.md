@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAHolderThatSendsAllItClaimedOfABatchStillExcusesWhatItIsBusyWith` in `internal/protocol/repair`.
+**Test.** `TestAHolderThatSendsAllItClaimedOfABatchStillExcusesWhatItIsBusyWith` in `internal/protocol/peer/repair`.

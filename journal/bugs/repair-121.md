@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. A seat with that many stuck for a day could still report further ones early, and [repair-132](repair-132.md) has replaced this fix.
 
-**Test.** `TestAnOldLossDoesNotUseUpTheDayForWhichManyOthersAreVouchedFor` in `internal/protocol/repair`.
+**Test.** `TestAnOldLossDoesNotUseUpTheDayForWhichManyOthersAreVouchedFor` in `internal/protocol/peer/repair`.

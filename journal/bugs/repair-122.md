@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more request every 30 s to each failed holder, from a reader or a repairer whose request has taken that long.
 
-**Test.** `TestALiarThatTricklesDoesNotKeepAReaderFromMembersThatHadFailed` in `internal/protocol/quorum`. `TestSourcesThatAreSlowToFailCannotKeepAFetchGoing` in `internal/protocol/fetch` guards the other side.
+**Test.** `TestALiarThatTricklesDoesNotKeepAReaderFromMembersThatHadFailed` in `internal/protocol/client/quorum`. `TestSourcesThatAreSlowToFailCannotKeepAFetchGoing` in `internal/protocol/common/gather` guards the other side.

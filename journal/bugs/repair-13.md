@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAMemberThatServesJunkUnderAnUnknownCouncilIsReported` and `TestAMemberThatServesOnlyProofsThatCannotBeVerifiedIsReported` in `internal/protocol/repair`, and `TestOnlyAPeerThatContradictsItselfIsGuilty` in `internal/steward/audit`.
+**Test.** `TestAMemberThatServesJunkUnderAnUnknownCouncilIsReported` and `TestAMemberThatServesOnlyProofsThatCannotBeVerifiedIsReported` in `internal/protocol/peer/repair`, and `TestOnlyAPeerThatContradictsItselfIsGuilty` in `internal/steward/audit`.

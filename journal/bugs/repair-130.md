@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The report of a real loss comes later by the time in which the member did not try. A shorter pause than an hour and one period of reconciling still counts.
 
-**Test.** `TestTimeInWhichAMemberDidNotTryDoesNotCountTowardsALoss` in `internal/protocol/repair`. `TestNoNumberOfMembersThatPleadBusyHidesALossForGood` used to skip eight hours at a time, which is now a pause. Its members now sweep all day, and it asserts what it did.
+**Test.** `TestTimeInWhichAMemberDidNotTryDoesNotCountTowardsALoss` in `internal/protocol/peer/repair`. `TestNoNumberOfMembersThatPleadBusyHidesALossForGood` used to skip eight hours at a time, which is now a pause. Its members now sweep all day, and it asserts what it did.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One note of under 1 MB every 15 minutes, while revisions are stuck and not yet reported. A restart loses up to 15 minutes of the day. The last hour must still be run at one stretch, so that no single sweep makes a report.
 
-**Test.** `TestRestartsDoNotPutOffTheReportOfALossForGood` in `internal/protocol/repair`.
+**Test.** `TestRestartsDoNotPutOffTheReportOfALossForGood` in `internal/protocol/peer/repair`.

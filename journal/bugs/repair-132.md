@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Up to about 2 MB of memory. More than 8,192 losses at one member are reported in turns, and while that many revisions are held up by busy members, a further loss there waits for a place.
 
-**Test.** `TestAnOldLossDoesNotUseUpTheDayForWhichManyOthersAreVouchedFor`, `TestANewProofIsNotOverdueBecauseManyOldOnesAre` and `TestEveryLossIsReportedThoughTheyAreTooManyToTimeAtOnce` in `internal/protocol/repair`. The first two used to set the guess's fields by hand, and the first required that a revision be reported at its first miss. They now play their cases with real revisions. Neither fills every place any more, so `TestARevisionThatCannotBeTimedYetIsNotReported` does.
+**Test.** `TestAnOldLossDoesNotUseUpTheDayForWhichManyOthersAreVouchedFor`, `TestANewProofIsNotOverdueBecauseManyOldOnesAre` and `TestEveryLossIsReportedThoughTheyAreTooManyToTimeAtOnce` in `internal/protocol/peer/repair`. The first two used to set the guess's fields by hand, and the first required that a revision be reported at its first miss. They now play their cases with real revisions. Neither fills every place any more, so `TestARevisionThatCannotBeTimedYetIsNotReported` does.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The note of an earlier release lacks this, and is not used. So the grace periods that are running begin again at the upgrade, once.
 
-**Test.** `TestARestartDoesNotCostAProposalItsNewWait` in `internal/protocol/repair`.
+**Test.** `TestARestartDoesNotCostAProposalItsNewWait` in `internal/protocol/peer/repair`.

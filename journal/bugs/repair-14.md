@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A peer remembers when its last 4,096 proofs came.
 
-**Test.** `TestAMemberThatDeniesTheNewestRevisionsOfALongHistoryIsReported` and `TestAuditsReachEveryRevisionAndTheNewestMostOften` in `internal/protocol/repair`.
+**Test.** `TestAMemberThatDeniesTheNewestRevisionsOfALongHistoryIsReported` and `TestAuditsReachEveryRevisionAndTheNewestMostOften` in `internal/protocol/peer/repair`.

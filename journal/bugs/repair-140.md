@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The report of a real loss comes later by that time.
 
-**Test.** `TestRoundsThatStandStillOrFailDoNotCountTowardsALoss` in `internal/protocol/repair`.
+**Test.** `TestRoundsThatStandStillOrFailDoNotCountTowardsALoss` in `internal/protocol/peer/repair`.

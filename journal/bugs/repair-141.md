@@ -12,4 +12,4 @@ Status: fixed. What a restart of the heirs leaves of it is part of [repair-60](r
 
 **Cost.** In the day after a replacement a pass may wait one timeout for each former member that has gone. The list is in memory, and a split or merge also forgets it.
 
-**Test.** `TestAQuickSecondTermDoesNotKeepMembersFromInheriting` in `internal/protocol/repair`.
+**Test.** `TestAQuickSecondTermDoesNotKeepMembersFromInheriting` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed. It is the part of [repair-6](repair-6.md) that its fix missed.
 
 **Cost.** A sweep makes one survey for every 512 lost races. A former member keeps them for as long as it cannot reach an open and complete term. Otherwise they go in the same sweep as their block's revisions, which is one sweep sooner than before.
 
-**Test.** `TestAFormerMemberDoesNotDeleteTheLastBytesOfASupersededRevision` in `internal/protocol/repair`. `TestSupersededProposalsExpireOnlyAfterASeatAndItsGrace` now runs the release beside upkeep, with the same limits, and checks that the revision above the proposal is one that cannot be released.
+**Test.** `TestAFormerMemberDoesNotDeleteTheLastBytesOfASupersededRevision` in `internal/protocol/peer/repair`. `TestSupersededProposalsExpireOnlyAfterASeatAndItsGrace` now runs the release beside upkeep, with the same limits, and checks that the revision above the proposal is one that cannot be released.

@@ -12,4 +12,4 @@ Status: fixed. It was found by the test of random faults that showed [store-50](
 
 **Cost.** Such a rebuild costs a former member one more wait, about 40 minutes, and only if a member does not take a copy. An ordinary restart costs none. No format changes.
 
-**Test.** `TestACopyThatComesBackWithItsFileGetsAWholeWait` and `TestACopyThatComesBackWithASectorGetsAWholeWait` in `internal/protocol/repair`.
+**Test.** `TestACopyThatComesBackWithItsFileGetsAWholeWait` and `TestACopyThatComesBackWithASectorGetsAWholeWait` in `internal/protocol/peer/repair`.

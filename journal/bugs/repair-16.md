@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Up to 10 MB of memory after a loss of 260,000 revisions. After a restart a member files its losses once more, and the ledger keeps 1,024, so beyond that number a restart of more than f members together can call for a second acknowledgement.
 
-**Test.** `TestALossIsFiledHoweverManyCameBefore` in `internal/protocol/repair`; `TestAFiledFindingMakesWayAndIsNoNewsAfterwards` and `TestANewOmissionIsNamedHoweverManyCameBefore` in `internal/wire/findings`.
+**Test.** `TestALossIsFiledHoweverManyCameBefore` in `internal/protocol/peer/repair`; `TestAFiledFindingMakesWayAndIsNoNewsAfterwards` and `TestANewOmissionIsNamedHoweverManyCameBefore` in `internal/wire/findings`.

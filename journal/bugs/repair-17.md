@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** While the stewards are down, each peer makes one search for each seat every ten minutes.
 
-**Test.** `TestALoneHolderBringsItsCopyBackWhileTheStewardsAreDown` in `e2e`, and `TestAHolderThatHasSleptThroughItsTermFindsOutWithoutTheStewards` in `internal/protocol/repair`.
+**Test.** `TestALoneHolderBringsItsCopyBackWhileTheStewardsAreDown` in `e2e`, and `TestAHolderThatHasSleptThroughItsTermFindsOutWithoutTheStewards` in `internal/protocol/peer/repair`.

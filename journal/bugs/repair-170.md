@@ -12,4 +12,4 @@ Status: fixed. The fix for [repair-140](repair-140.md) brought it.
 
 **Cost.** None. Such liars still delay the report, since it takes two sweeps: in the test it comes after 31 hours, and a restart in that time begins the wait again.
 
-**Test.** `TestLiarsThatMakeRoundsLongDoNotPutOffTheReportOfALoss` in `internal/protocol/repair`.
+**Test.** `TestLiarsThatMakeRoundsLongDoNotPutOffTheReportOfALoss` in `internal/protocol/peer/repair`.

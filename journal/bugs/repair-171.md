@@ -12,4 +12,4 @@ Status: fixed. What a liar's claim left of it was [repair-172](repair-172.md).
 
 **Cost.** One more survey and search for such a page. A full member with such a revision rests between sweeps like any other, so it may take up to ten minutes to use room that has come.
 
-**Test.** `TestFullMembersReportALossBesideBytesThatTheyHaveNoRoomFor` in `internal/protocol/repair`.
+**Test.** `TestFullMembersReportALossBesideBytesThatTheyHaveNoRoomFor` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed. The fix for [repair-171](repair-171.md) did not reach it.
 
 **Cost.** A full member downloads the scarce part of its backlog once a day, and once after each start, at repair's usual pace. Its report of a claimed loss may come a day later than that of a member with room.
 
-**Test.** `TestALiarsClaimDoesNotKeepFullMembersFromReportingALoss` and `TestAFullMemberSeldomFetchesWhatItCannotKeep` in `internal/protocol/repair`.
+**Test.** `TestALiarsClaimDoesNotKeepFullMembersFromReportingALoss` and `TestAFullMemberSeldomFetchesWhatItCannotKeep` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more call for each turn that falls on an absent neighbour, and one every 15 s for each seat of a member that can reach none. A member that can reach some neighbours, all of which are behind or lying, still waits for its turn.
 
-**Test.** `TestAMemberThatWasLongCutOffFromItsNeighboursCatchesUpBeforeItsTurn` in `internal/protocol/repair`.
+**Test.** `TestAMemberThatWasLongCutOffFromItsNeighboursCatchesUpBeforeItsTurn` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAForkThatIsFoundWhileTheStewardsAreDownStillEvictsItsSigners` in `e2e`, and `TestTheEvidenceOfAForkIsSentUntilTheLedgerHasIt` in `internal/protocol/repair`.
+**Test.** `TestAForkThatIsFoundWhileTheStewardsAreDownStillEvictsItsSigners` in `e2e`, and `TestTheEvidenceOfAForkIsSentUntilTheLedgerHasIt` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A full member downloads such a revision once more and throws it away.
 
-**Test.** `TestAFullMemberDoesNotAddUpAHoldersShortAbsences` and `TestAFullMemberEndsItsReportOfALossWhenTheBytesAreServedAgain` in `internal/protocol/repair`.
+**Test.** `TestAFullMemberDoesNotAddUpAHoldersShortAbsences` and `TestAFullMemberEndsItsReportOfALossWhenTheBytesAreServedAgain` in `internal/protocol/peer/repair`.

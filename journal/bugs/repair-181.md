@@ -12,4 +12,4 @@ Status: fixed. The fix for [repair-173](repair-173.md) brought it.
 
 **Cost.** None.
 
-**Test.** `TestALiarCannotHurryTheTurnsOfAMemberThatIsCutOff` in `internal/protocol/repair`.
+**Test.** `TestALiarCannotHurryTheTurnsOfAMemberThatIsCutOff` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One small synced note every five minutes for each such suspect.
 
-**Test.** `TestAMemberThatNeverFillsItsSeatIsReportedThoughItsAuditorsRestart` in `internal/protocol/repair`.
+**Test.** `TestAMemberThatNeverFillsItsSeatIsReportedThoughItsAuditorsRestart` in `internal/protocol/peer/repair`.

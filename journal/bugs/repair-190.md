@@ -12,4 +12,4 @@ Status: fixed. It is the part of [repair-180](repair-180.md) that its fix missed
 
 **Cost.** Such a member downloads and throws away as much as a full one.
 
-**Test.** `TestAMemberWhoseDiskTakesNoWritesDoesNotAddUpAHoldersShortAbsences` in `internal/protocol/repair`. `TestJunkDoesNotEndALossAtAMemberThatCanStoreNothing` shows that wrong bytes end no report.
+**Test.** `TestAMemberWhoseDiskTakesNoWritesDoesNotAddUpAHoldersShortAbsences` in `internal/protocol/peer/repair`. `TestJunkDoesNotEndALossAtAMemberThatCanStoreNothing` shows that wrong bytes end no report.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A file that holds such bytes is not compacted until the proposal is whole again or pruned. A former holder gets good bytes before it releases it ([repair-27](repair-27.md)).
 
-**Test.** `TestAFlippedBitInAProofDoesNotCostTheLastBytes` in `internal/protocol/repair`, and `TestTheBytesOfADamagedProofOutlastCompactionsAndRestarts`, `TestBytesAreNotForgottenWhenOneWriteFailsAsTheyAreSetAside` and `TestBytesThatAreSetAsideOnAFullDiskAreNotForgotten` in `internal/storage/store`.
+**Test.** `TestAFlippedBitInAProofDoesNotCostTheLastBytes` in `internal/protocol/peer/repair`, and `TestTheBytesOfADamagedProofOutlastCompactionsAndRestarts`, `TestBytesAreNotForgottenWhenOneWriteFailsAsTheyAreSetAside` and `TestBytesThatAreSetAsideOnAFullDiskAreNotForgotten` in `internal/storage/store`.

@@ -19,4 +19,4 @@ We chose this over signed certificates that a proposal was given up. Those would
 
 **Cost.** Each attempt that loses a race now takes room until its block is pruned, at its voters, and at all members from the next term on if more than f had it. It was charged to the quota before ([store-4](store-4.md)), but that charge no longer lapses as members change. Members that voted for different proposals end up with them all, so a collection can pass its quota by that: a writer who means to can put n/(f+1) times its quota on each member, and n−f times with f liars. At a spent quota, a prune that keeps several revisions is refused more often, since lost races among them beyond 64 count against it. A seat lists its neighbours' earlier proposals once in each term, and again at doubling intervals if one has too few holders. They are copied one at a time. At `46d46f2`, [ten seconds of unconditional writes to one block](../cost-of-the-fixes.md#disk-use-with-racing-writers) took no more disk than at `b1b6fac`, but every one of them was saved. When four conditional writers raced 300 times over three terms, the median member kept 41 of the 900 lost attempts beside 301 revisions, and its store was 5% larger than at `b1b6fac`. Further terms added nothing, and a prune freed all of it. There are three new messages in version 5. An independent review found six bugs that this fix had brought. Four are fixed ([repair-90](repair-90.md), [repair-91](repair-91.md), [repair-92](repair-92.md), [repair-93](repair-93.md)), and the two costs to the quota are open as [repair-94](repair-94.md) and [repair-95](repair-95.md).
 
-**Test.** `TestAHandoverCannotBringALossOfWhatWasNeverSaved`, `TestAProofThatIsShownAfterItsVotersHaveGoneFindsItsBytes`, `TestLiarsCanNeitherPlantProposalsNorKeepAMemberFromInheriting` and `TestInheritingChangesNothingThatWritersGoBy` in `internal/protocol/repair`, and `TestAProposalOutlivesItsVotersAmongLiars` in `internal/lab/sim`. `TestARealLossIsReportedThoughOnlyOneSourceOfAHandoverShowsItsProof` plays the first history, with the bytes gone.
+**Test.** `TestAHandoverCannotBringALossOfWhatWasNeverSaved`, `TestAProofThatIsShownAfterItsVotersHaveGoneFindsItsBytes`, `TestLiarsCanNeitherPlantProposalsNorKeepAMemberFromInheriting` and `TestInheritingChangesNothingThatWritersGoBy` in `internal/protocol/peer/repair`, and `TestAProposalOutlivesItsVotersAmongLiars` in `internal/lab/sim`. `TestARealLossIsReportedThoughOnlyOneSourceOfAHandoverShowsItsProof` plays the first history, with the bytes gone.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A handover that takes longer may be sent some copies twice.
 
-**Test.** `TestWhileNoTermIsOpenAStrayIsOfferedLongBeforeItsGraceEnds` in `internal/protocol/repair`.
+**Test.** `TestWhileNoTermIsOpenAStrayIsOfferedLongBeforeItsGraceEnds` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member whose line gives repair under 1 Mbit/s may get the rest of a page in a later sweep, or from its neighbours.
 
-**Test.** `TestAMemberThatTakesOffersSlowlyHoldsUpNoOther` in `internal/protocol/repair`.
+**Test.** `TestAMemberThatTakesOffersSlowlyHoldsUpNoOther` in `internal/protocol/peer/repair`.

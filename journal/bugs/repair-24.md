@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A silent, full or lying member puts off a release, and so `leave`, by eight sweeps, which is about 40 minutes with the public timers. A member that is in its handover when the grace ends may be sent bytes that it would have fetched.
 
-**Test.** `TestAHolderOutwaitsHonestMembersThatCannotTakeItsCopyAtOnce`, `TestAHolderOutwaitsHonestMembersOnSlowLines` and `TestAFormerMemberOutwaitsSilentMembersBeforeItDropsAProposal` in `internal/protocol/repair`.
+**Test.** `TestAHolderOutwaitsHonestMembersThatCannotTakeItsCopyAtOnce`, `TestAHolderOutwaitsHonestMembersOnSlowLines` and `TestAFormerMemberOutwaitsSilentMembersBeforeItDropsAProposal` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAMemberThatCatchesUpWithinOneTermReportsNoClash` in `internal/protocol/repair`.
+**Test.** `TestAMemberThatCatchesUpWithinOneTermReportsNoClash` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed. [Certificates](../certificates.md) have since replaced lateness, 
 
 **Cost.** There are two new messages in version 4, and a silent member puts off the report of a loss by 3 s. The bytes stay wanted, so the verdict is `degraded` until the owner prunes the revision. With more than f bad members, a real loss may show only in that way.
 
-**Test.** `TestAMemberAndAWriterCannotHaveALossReportedOfWhatWasNeverSaved`, `TestAWriterAloneCannotHaveALossReportedByWayOfAnUnwittingMember`, `TestARealLossIsReportedThoughLiarsDenyThatItWasSaved` and `TestARevisionThatIsSavedAfterAllCanBeReportedLost` in `internal/protocol/repair`.
+**Test.** `TestAMemberAndAWriterCannotHaveALossReportedOfWhatWasNeverSaved`, `TestAWriterAloneCannotHaveALossReportedByWayOfAnUnwittingMember`, `TestARealLossIsReportedThoughLiarsDenyThatItWasSaved` and `TestARevisionThatIsSavedAfterAllCanBeReportedLost` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A damaged stray is downloaded once before it goes. If nobody has its bytes it stays, and `leave` exits with 1 and names what is set aside.
 
-**Test.** `TestBytesThatAreSetAsideAreNotReleasedAgainstReceiptsForTheProof` and `TestADamagedStrayIsReleasedIfTheCohortHasItsBytes` in `internal/protocol/repair`.
+**Test.** `TestBytesThatAreSetAsideAreNotReleasedAgainstReceiptsForTheProof` and `TestADamagedStrayIsReleasedIfTheCohortHasItsBytes` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestABareProofThatTheCohortTurnsAwayIsReleased` in `internal/protocol/repair`.
+**Test.** `TestABareProofThatTheCohortTurnsAwayIsReleased` in `internal/protocol/peer/repair`.

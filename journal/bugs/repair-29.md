@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A release can come later. For members who are seated during the wait, see [repair-33](repair-33.md). A grace that an older program began starts again.
 
-**Test.** `TestAHolderDoesNotSpendItsPatienceBeforeItCanReachTheMembers` in `internal/protocol/repair`.
+**Test.** `TestAHolderDoesNotSpendItsPatienceBeforeItCanReachTheMembers` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestABareProofIsNotTakenForTurnedAwayByMembersWhoWereNotOfferedIt` in `internal/protocol/repair`.
+**Test.** `TestABareProofIsNotTakenForTurnedAwayByMembersWhoWereNotOfferedIt` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestADamagedProposalThatWasNeverProvenIsReleased` in `internal/protocol/repair`, and `TestALeaveWaitsForEveryRevisionButThoseWhoseBytesAreSetAside` in `internal/peer`.
+**Test.** `TestADamagedProposalThatWasNeverProvenIsReleased` in `internal/protocol/peer/repair`, and `TestALeaveWaitsForEveryRevisionButThoseWhoseBytesAreSetAside` in `internal/peer`.

@@ -12,4 +12,4 @@ Status: fixed. [Certificates](../certificates.md) have since replaced lateness, 
 
 **Cost.** A write that has been overtaken can end as unknown if its bytes reach a member long after its proof. A member makes no promise in the first quarter of a handover's wait, which is nearly four minutes with the public timers. Each acknowledgement looks up one note. A block's newest revision is always acknowledged, or conditional writes could never follow it.
 
-**Test.** `TestAWriterThatComesBackSavesWhatWasReportedAsUnbacked`, `TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss` and `TestNewcomersThatHaveAcknowledgedARevisionDoNotBelieveThatItWasNeverSaved` in `internal/protocol/repair`.
+**Test.** `TestAWriterThatComesBackSavesWhatWasReportedAsUnbacked`, `TestAMemberThatMissedALateSaveCannotHelpLiarsToHideItsLoss` and `TestNewcomersThatHaveAcknowledgedARevisionDoNotBelieveThatItWasNeverSaved` in `internal/protocol/peer/repair`.

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** Members who were seated during the wait of [repair-29](repair-29.md) got only the rest of it, which might be nothing.
 
-**Fix.** The holder also counts its wait for each member, over the sweeps and the time for which that member is seated, and nothing goes while one that has not had a whole wait has yet to answer for it. So a newcomer always gets a whole wait, and a liar gets one however often the term changes or it comes back. The counts are on disk, for 32 present and former members of each cohort. We had first tried a new wait for every term, with which one liar kept a peer from ever leaving.
+**Fix.** The holder also counts its wait for each member, over the sweeps and the time for which that member is seated, and nothing goes while one that has not had a whole wait has yet to answer for it. So a newcomer always gets a whole wait, and a liar gets one however often the term changes or it comes back. The counts are on disk, for 32 present and former members of each cohort. We had first tried a new wait for every term, with which one liar kept a peer from ever leaving. Those waits have since given way to [a count for each copy](../release.md#the-last-members).
 
 **Cost.** Each silent, full or lying newcomer can put off a release by one more wait. A grace that an older program began starts again.
 
-**Test.** `TestAHolderWaitsForMembersWhoAreSeatedAsItsPatienceEnds`, `TestANewcomerGetsAWholeWaitForEveryKindOfStray`, `TestLiarsInACohortThatChangesOftenCannotKeepAHolderFromReleasing` and `TestTheWaitsOfEveryGraceFitInOneNote` in `internal/protocol/repair`.
+**Test.** `TestAHolderWaitsForMembersWhoAreSeatedAsItsPatienceEnds`, `TestANewcomerGetsAWholeWaitForEveryKindOfStray`, `TestLiarsInACohortThatChangesOftenCannotKeepAHolderFromReleasing` and `TestTheChancesOfEveryGraceFitInOneNote` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write that is acknowledged only in a later term, over 12 minutes after its proposal, ends as unknown. With the local timers that is 9.6 s, and a call has 10 s by default. No format changes.
 
-**Test.** `TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce`, `TestAWriteThatIsOvertakenAsItsTermEndsIsSavedByTheNewcomers` and `TestANewProofIsNotOverdueBecauseManyOldOnesAre` in `internal/protocol/repair`.
+**Test.** `TestALossIsReportedThoughAMemberThatSavedItLateIsReplacedAtOnce`, `TestAWriteThatIsOvertakenAsItsTermEndsIsSavedByTheNewcomers` and `TestANewProofIsNotOverdueBecauseManyOldOnesAre` in `internal/protocol/peer/repair`.

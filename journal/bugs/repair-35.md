@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member that claims a copy and gives no receipt puts off a release by one wait, as a silent one does.
 
-**Test.** `TestAHolderWaitsForTheReceiptOfEveryMemberThatClaimsItsCopy` in `internal/protocol/repair`.
+**Test.** `TestAHolderWaitsForTheReceiptOfEveryMemberThatClaimsItsCopy` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Within the grace, a member that misses one survey is offered the rest only in the next sweep. A member that stalls still puts off `leave` by one wait, which is 90 s with the local timers and about 40 minutes with the public ones.
 
-**Test.** `TestOutsideTheirWaitMembersThatStallCostASweepOneTimeout` in `internal/protocol/repair`, and `TestALeaverDoesNotWaitForMembersThatStallToSayThatATermIsOpen` in `internal/protocol/survey`.
+**Test.** `TestOutsideTheirWaitMembersThatStallCostASweepOneTimeout` in `internal/protocol/peer/repair`, and `TestALeaverDoesNotWaitForMembersThatStallToSayThatATermIsOpen` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestSweepsThatComeInQuickTurnDoNotUseUpAHoldersWait` in `internal/protocol/repair`.
+**Test.** `TestSweepsThatComeInQuickTurnDoNotUseUpAHoldersWait` in `internal/protocol/peer/repair`.

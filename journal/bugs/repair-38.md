@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A release can come one wait later after such a recovery; see [store-31](store-31.md) for a sector that comes and goes. Each stray costs a sweep one more look at the index.
 
-**Test.** `TestAHolderWaitsAfreshWhenItsBytesComeBack` and `TestAnUnreadableCopyHoldsUpTheReleaseOfNoOther` in `internal/protocol/repair`.
+**Test.** `TestAHolderWaitsAfreshWhenItsBytesComeBack` and `TestAnUnreadableCopyHoldsUpTheReleaseOfNoOther` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A note of up to 256 contacts, written and synced after a handover that has changed it.
 
-**Test.** `TestAMemberThatRestartsStillAsksTheFormerHolders` in `internal/protocol/repair`.
+**Test.** `TestAMemberThatRestartsStillAsksTheFormerHolders` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. A holder that restarts may wait once more.
 
-**Test.** `TestALiarWhoBringsAboutNewTermsCostsAHolderOnlyOneWait` in `internal/protocol/repair`.
+**Test.** `TestALiarWhoBringsAboutNewTermsCostsAHolderOnlyOneWait` in `internal/protocol/peer/repair`.

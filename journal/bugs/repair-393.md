@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAClashIsReportedByAMemberThatHasNoLease` in `internal/protocol/repair`.
+**Test.** `TestAClashIsReportedByAMemberThatHasNoLease` in `internal/protocol/peer/repair`.

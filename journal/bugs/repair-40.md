@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAHoldersWaitEndsThoughItsLastPageIsFull` in `internal/protocol/repair`.
+**Test.** `TestAHoldersWaitEndsThoughItsLastPageIsFull` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed. [Certificates](../certificates.md) have since replaced lateness, 
 
 **Cost.** None.
 
-**Test.** `TestAFailedReadDoesNotMakeASavedRevisionUnbacked` in `internal/protocol/repair`.
+**Test.** `TestAFailedReadDoesNotMakeASavedRevisionUnbacked` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. Such a member is reported after about five hours, and the count starts again if its auditor restarts.
 
-**Test.** `TestAMemberThatStallsForOnlyOneBlockIsReported` in `internal/protocol/repair`.
+**Test.** `TestAMemberThatStallsForOnlyOneBlockIsReported` in `internal/protocol/peer/repair`.

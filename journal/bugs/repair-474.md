@@ -13,4 +13,4 @@ To fetch everything would be simpler, but would cost a member its whole backlog 
 
 **Cost.** One small call a day for each revision that a full member lacks, for which one holder reads its copy. Liars who keep most of the bytes are caught only on the day that a missing leaf is drawn.
 
-**Test.** `TestThreeLiarsCannotHideALossFromFullMembers` in `internal/protocol/repair`.
+**Test.** `TestThreeLiarsCannotHideALossFromFullMembers` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A silent member costs each page of strays a timeout of 3 s for each survey, but see [repair-36](repair-36.md). After the grace, a stand-in in a bare seat is sent the bytes too.
 
-**Test.** `TestAHolderKeepsItsCopyUntilTheHonestMembersHaveBeenOfferedIt`, `TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing` and `TestAHolderOffersItsBytesToMembersThatExpectThemBeforeItDropsThem` in `internal/protocol/repair`.
+**Test.** `TestAHolderKeepsItsCopyUntilTheHonestMembersHaveBeenOfferedIt`, `TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing` and `TestAHolderOffersItsBytesToMembersThatExpectThemBeforeItDropsThem` in `internal/protocol/peer/repair`.

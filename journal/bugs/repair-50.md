@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** [store-19](store-19.md) is open again.
 
-**Test.** `TestALoneHoldersCopiesAreTakenThoughTheQuotaIsSpent` in `internal/protocol/dispatch`.
+**Test.** `TestALoneHoldersCopiesAreTakenThoughTheQuotaIsSpent` in `internal/protocol/peer/dispatch`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Two liars who trickle can hold up a handover for 16 s. On a slow line the last batches may still be fetched more than once.
 
-**Test.** `TestAHandoverOverASlowLineFetchesFewProofsTwice` in `internal/protocol/repair`.
+**Test.** `TestAHandoverOverASlowLineFetchesFewProofsTwice` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. Such a liar still costs about ten seconds each time that the others must list more.
 
-**Test.** `TestALiarWhoIsNeverQuiteLateDoesNotSetThePaceOfAHandover` in `internal/protocol/repair`.
+**Test.** `TestALiarWhoIsNeverQuiteLateDoesNotSetThePaceOfAHandover` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestASeatThatComesAndGoesBetweenTwoRoundsStartsTheWaitAgain` in `internal/protocol/repair`.
+**Test.** `TestASeatThatComesAndGoesBetweenTwoRoundsStartsTheWaitAgain` in `internal/protocol/peer/repair`.

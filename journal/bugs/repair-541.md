@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member that withholds by silence is reported only by auditors whose term is open. One that denies a revision or sends false bytes is reported as before.
 
-**Test.** `TestAnAuditorWithoutAnOpenTermDoesNotBlameAMemberThatItCannotDial` in `internal/protocol/repair`.
+**Test.** `TestAnAuditorWithoutAnOpenTermDoesNotBlameAMemberThatItCannotDial` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed. Superseded proposals were missed, which is [repair-150](repair-15
 
 **Cost.** One more survey in a sweep that meets proposals.
 
-**Test.** `TestAFormerMemberDoesNotDeleteTheLastBytesOfAProvenRevision`, `TestAFormerMemberHandsOverEveryRevisionOfABlockThatItOnlyVotedFor` and `TestAStrayProposalGoesOnlyOnTheWordOfAThresholdThatHasNoProof` in `internal/protocol/repair`.
+**Test.** `TestAFormerMemberDoesNotDeleteTheLastBytesOfAProvenRevision`, `TestAFormerMemberHandsOverEveryRevisionOfABlockThatItOnlyVotedFor` and `TestAStrayProposalGoesOnlyOnTheWordOfAThresholdThatHasNoProof` in `internal/protocol/peer/repair`.

@@ -53,4 +53,4 @@ So they do cure the cases with two liars and no other fault, and cannot cure the
 
 **Cost.** See [the decision](../certificates.md#cost). A proof from a term of `7df0df12` can still pass for a loss in these ways, since real losses from those terms have no certificate either.
 
-**Test.** `TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed` and `TestAProofOfWhatWasNeverSavedIsNoLossThoughNobodyCouldInheritIt` in `internal/protocol/repair`. `TestAHeldBackProofCannotBeToldFromALossOnceAllItsVotersHaveFailed` plays the two histories.
+**Test.** `TestAProofOfWhatWasNeverSavedIsNoLossThoughOverFOfItsVotersHaveFailed` and `TestAProofOfWhatWasNeverSavedIsNoLossThoughNobodyCouldInheritIt` in `internal/protocol/peer/repair`. `TestAHeldBackProofCannotBeToldFromALossOnceAllItsVotersHaveFailed` plays the two histories.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** After such a standstill, a member that takes no copy holds up a release for the rest of its eight sweeps.
 
-**Test.** `TestAHolderDoesNotSpendItsPatienceWhileItCanOfferNothing` in `internal/protocol/repair`.
+**Test.** `TestAHolderDoesNotSpendItsPatienceWhileItCanOfferNothing` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestACopyThatCameInABriefSeatGetsAWholeWait` in `internal/protocol/repair`.
+**Test.** `TestACopyThatCameInABriefSeatGetsAWholeWait` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member that gets the proof of a write after that of a later one, and never had the bytes, takes it from its neighbours a little later.
 
-**Test.** `TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved` and `TestAStrangerCanOfferASupersededRevisionOnlyWithItsBytes` in `internal/protocol/repair`, and `TestAWriterAloneCannotMakeANetworkDamaged` in `e2e`.
+**Test.** `TestAWriterCannotHaveALossReportedOfWhatWasNeverSaved` and `TestAStrangerCanOfferASupersededRevisionOnlyWithItsBytes` in `internal/protocol/peer/repair`, and `TestAWriterAloneCannotMakeANetworkDamaged` in `e2e`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A liar who pleads busy puts off the report of a real loss from 15 minutes to an hour, and can add one timeout to each page that has something stuck. If f members or fewer have a revision, and refuse it for that whole hour, it is still reported until it comes: nothing tells them from liars, and it is out of reach.
 
-**Test.** `TestBytesThatMoreThanFMembersAreTooBusyToSendAreNotReportedLost` and `TestMembersThatPleadBusyPutOffTheReportOfALossOnlyForAWhile` in `internal/protocol/repair`.
+**Test.** `TestBytesThatMoreThanFMembersAreTooBusyToSendAreNotReportedLost` and `TestMembersThatPleadBusyPutOffTheReportOfALossOnlyForAWhile` in `internal/protocol/peer/repair`.

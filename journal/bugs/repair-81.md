@@ -12,4 +12,4 @@ Status: fixed. It is to repair what [transport-90](transport-90.md) was to a han
 
 **Cost.** A peer may hold 16 MiB more in memory. Liars who serve parts of 16 lost revisions can take those places, and the others then fare as before.
 
-**Test.** `TestLargeBlocksComeFromALoneHolderThatRefusesMostRequests` in `internal/protocol/repair`.
+**Test.** `TestLargeBlocksComeFromALoneHolderThatRefusesMostRequests` in `internal/protocol/peer/repair`.

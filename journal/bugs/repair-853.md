@@ -14,4 +14,4 @@ To excuse every lack while the auditor is filling its own seats would let a liar
 
 **Cost.** Five more requests for each audit that finds a lack past that time. An auditor that hears from no more than f members with full stores still goes by a store that is too small.
 
-**Test.** `TestANewcomerGivesAnotherTheTimeToFillItsSeats` and `TestLiarsCannotWinEachOtherEndlessTimeToFillTheirSeats` in `internal/protocol/repair`.
+**Test.** `TestANewcomerGivesAnotherTheTimeToFillItsSeats` and `TestLiarsCannotWinEachOtherEndlessTimeToFillTheirSeats` in `internal/protocol/peer/repair`.

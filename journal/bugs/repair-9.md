@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** After three half-voted orders on one block, an owner at its quota must wait before it tries again (store-7).
 
-**Test.** `TestOrdersToPruneThatAreNeverPublishedStopAtTheQuota`, `TestOrdersToPruneOneRevisionDoNotSaveAHundredBeyondTheQuota`, `TestWhatMakesRoomCannotBeUsedToTakeIt` and `TestAnOrderThatGotTooFewVotesCanBeTriedAgainAtTheQuota` in `internal/protocol/quota`.
+**Test.** `TestOrdersToPruneThatAreNeverPublishedStopAtTheQuota`, `TestOrdersToPruneOneRevisionDoNotSaveAHundredBeyondTheQuota`, `TestWhatMakesRoomCannotBeUsedToTakeIt` and `TestAnOrderThatGotTooFewVotesCanBeTriedAgainAtTheQuota` in `internal/protocol/peer/quota`.

@@ -12,4 +12,4 @@ Status: fixed. Since [repair-150](repair-150.md), no proposal expires at any tim
 
 **Cost.** After a restart, superseded strays may stay until they are released.
 
-**Test.** `TestRestartsDoNotLetSupersededProposalsExpire` in `internal/protocol/repair`.
+**Test.** `TestRestartsDoNotLetSupersededProposalsExpire` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more call to each member in that rare case, for up to 512 proposals ([repair-110](repair-110.md)). `AskProposals` has one more field in version 5.
 
-**Test.** `TestInheritingARivalAtTheTopLeavesAMemberAWitness` in `internal/protocol/repair`. An independent review could not make an heir vouch for a forgery, and added `TestLiarsCannotMakeAnHeirAWitnessForAForgery`.
+**Test.** `TestInheritingARivalAtTheTopLeavesAMemberAWitness` in `internal/protocol/peer/repair`. An independent review could not make an heir vouch for a forgery, and added `TestLiarsCannotMakeAnHeirAWitnessForAForgery`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. Since [repair-150](repair-150.md), lost races go in the same sweep as the revisions of their block.
 
-**Test.** `TestManyLostRacesDoNotHoldUpARelease` in `internal/protocol/repair`.
+**Test.** `TestManyLostRacesDoNotHoldUpARelease` in `internal/protocol/peer/repair`.

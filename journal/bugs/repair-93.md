@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A holder that has died is tried again whenever the others have taken as long as its timeouts.
 
-**Test.** `TestASlowLiarCannotHoldUpInheriting` in `internal/protocol/repair`.
+**Test.** `TestASlowLiarCannotHoldUpInheriting` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None, unless a member fails requests for a reason of its own while others are silent. A round then waits longer for those.
 
-**Test.** `TestOneLiarCannotKeepAWriterFromHearingWhyItIsRefused` and `TestTwoLiarsCannotKeepAWriterFromHearingWhyItIsRefused` in `internal/protocol/quorum`.
+**Test.** `TestOneLiarCannotKeepAWriterFromHearingWhyItIsRefused` and `TestTwoLiarsCannotKeepAWriterFromHearingWhyItIsRefused` in `internal/protocol/client/quorum`.

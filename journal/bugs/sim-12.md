@@ -13,5 +13,5 @@ If a whole history comes back, a member keeps only the clash of its newest revis
 
 **Cost.** A clash is filed one or two heartbeats later, so that members who get a history in different orders file the same one. A history that comes back over a longer time takes several of the ledger's places. Clashes that older programs filed still name one revision.
 
-**Test.** `TestAClashNamesBothRevisionsOnceItsMembersHaveGone` and `TestOnlyAConfirmedClashStandsForThoseOfOlderRevisions` in `internal/protocol/survey`, `TestMembersFileTheSameClashInWhateverOrderAHistoryComesBack` in `internal/protocol/repair`, and `TestACopyThatReturnsFromALostTermIsReportedIfItClashes` in `e2e/outside`, which again wants both revisions with no peer running.
+**Test.** `TestAClashNamesBothRevisionsOnceItsMembersHaveGone` and `TestOnlyAConfirmedClashStandsForThoseOfOlderRevisions` in `internal/protocol/client/survey`, `TestMembersFileTheSameClashInWhateverOrderAHistoryComesBack` in `internal/protocol/peer/repair`, and `TestACopyThatReturnsFromALostTermIsReportedIfItClashes` in `e2e/outside`, which again wants both revisions with no peer running.
 The first now builds its finding with `findings.NewClash`, as members do. It used to give the revision only in free text, which the ledger drops. An independent review agrees that it is as strict: it still passes the finding through `record.Bare`, keeps both assertions, adds that nobody is blamed, and fails if the revision is not stored or not shown.

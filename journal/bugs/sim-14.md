@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A newcomer on a slow line may fetch the last of its proofs from several sources.
 
-**Test.** `TestASourceThatTricklesItsProofsHoldsUpAHandoverOnlyBriefly` in `internal/protocol/repair`.
+**Test.** `TestASourceThatTricklesItsProofsHoldsUpAHandoverOnlyBriefly` in `internal/protocol/peer/repair`.

@@ -14,4 +14,4 @@ A block of at most f pieces has no such measure, so a member gets five seconds a
 
 **Cost.** A piece of a block of at most f pieces is sent three times, and not twice, if its first member fails in any way. An honest member that is three times slower than the rest is passed over sooner, and its share is sent again. Two liars can still cost a write about 8 s.
 
-**Test.** `TestNoTwoLiarsHoldUpAnUploadForAsLongAsAClientWaits` in `internal/protocol/upload`.
+**Test.** `TestNoTwoLiarsHoldUpAnUploadForAsLongAsAClientWaits` in `internal/protocol/client/upload`.

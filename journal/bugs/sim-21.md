@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAPeerKeepsUpWithALargeRegistryOverASlowAndLossyLine` and `TestAWalkOfTheRegistryCountsOnlyOnceItHasEnded` in `internal/protocol/membership`.
+**Test.** `TestAPeerKeepsUpWithALargeRegistryOverASlowAndLossyLine` and `TestAWalkOfTheRegistryCountsOnlyOnceItHasEnded` in `internal/protocol/peer/membership`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A lone holder whose proof takes longer than that to arrive is not heard by that read. [reads-20](reads-20.md) keeps the bytes from holding it up. That matters only if more than f members have lost a saved revision.
 
-**Test.** `TestLiarsWhoTrickleHoldUpAReadOfAnAbsentBlockForOneTimeoutAtMost` in `internal/protocol/quorum`.
+**Test.** `TestLiarsWhoTrickleHoldUpAReadOfAnAbsentBlockForOneTimeoutAtMost` in `internal/protocol/client/quorum`.

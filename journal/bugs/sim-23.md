@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestALiarCannotDragOutALogWithRevisionsThatArePruned` in `internal/protocol/quorum`.
+**Test.** `TestALiarCannotDragOutALogWithRevisionsThatArePruned` in `internal/protocol/client/quorum`.

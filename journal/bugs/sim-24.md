@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member whose heads take longer than that is not heard, even if their bytes keep moving, unless the read cannot do without it: see [reads-21](reads-21.md). A liar can still cost each read of an absent block five seconds.
 
-**Test.** `TestALiarCannotTeachAReaderToWaitForItsHeadEverLonger` in `internal/protocol/quorum`.
+**Test.** `TestALiarCannotTeachAReaderToWaitForItsHeadEverLonger` in `internal/protocol/client/quorum`.

@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by.** It was found during the work on the fixes, and who found it was not recorded.
 
-**How it showed.** On busy cores, `TestAWriterSendsALargeBlockOnceAndLiarsCannotStopIt` failed about once in seventy runs, with up to 2.7 bytes sent for each, where 2 are allowed.
+**How it showed.** On busy cores, `TestASlowWriterSendsALargeBlockOnceAndLiarsCannotStopIt` failed about once in seventy runs, with up to 2.7 bytes sent for each, where 2 are allowed.
 
 **Cause.** A fast writer makes up for members that have no uplink to spare, by sending each member what it could not get. It did that for a liar's pieces too, until more than f members had accused that liar. How many copies left before then depended on the order of their reports.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a write may take one more exchange between members.
 
-**Test.** `TestLiarsWhoWithholdCostAFastWriterOnlyOneMoreCopyForTheHonest` in `internal/protocol/upload`.
+**Test.** `TestLiarsWhoWithholdCostOnlyOneMoreCopyForTheHonest` in `internal/protocol/client/upload`.

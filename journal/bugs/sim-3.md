@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write that needs the one member with such a seq, because two others are down, takes about two seconds longer.
 
-**Test.** `TestLiarsCannotLureAWriteToASeqThatOneHonestMemberRefuses` and `TestAWriteGoesAboveAHighSeqOfAMemberThatItNeeds` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotLureAWriteToASeqThatOneHonestMemberRefuses` and `TestAWriteGoesAboveAHighSeqOfAMemberThatItNeeds` in `internal/protocol/client/quorum`.

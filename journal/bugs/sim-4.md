@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A log that cannot be confirmed may wait for such an answer, for five seconds at most.
 
-**Test.** `TestAFarMembersLateAnswerCorrectsItsAddress` in `internal/protocol/quorum`.
+**Test.** `TestAFarMembersLateAnswerCorrectsItsAddress` in `internal/protocol/client/quorum`.

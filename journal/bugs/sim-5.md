@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestLiarsCannotOutvoteAFarMembersAddressByRepeatingThemselves` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotOutvoteAFarMembersAddressByRepeatingThemselves` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A writer whose first piece takes over five seconds may send it three times, and not twice.
 
-**Test.** `TestLiarsWhoTrickleInTurnDelayASinglePieceOnlyOnce` in `internal/protocol/upload`.
+**Test.** `TestLiarsWhoTrickleInTurnDelayASinglePieceOnlyOnce` in `internal/protocol/client/upload`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write that needs the one member with such a seq, and that liars also outbid, takes three more rounds.
 
-**Test.** `TestLiarsCannotLureAWriteThatHonestMembersHaveOutbid` and `TestLiarsCannotKeepAWriteBelowAHighSeqOfAMemberThatItNeeds` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotLureAWriteThatHonestMembersHaveOutbid` and `TestLiarsCannotKeepAWriteBelowAHighSeqOfAMemberThatItNeeds` in `internal/protocol/client/quorum`.

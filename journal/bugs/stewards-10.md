@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more epoch for each block that confirms a finding. It is part of version 4 of the rules.
 
-**Test.** `TestALossThatComesWhileVotesAreCollectedIsNotAcknowledged` in `internal/protocol/ledger`.
+**Test.** `TestALossThatComesWhileVotesAreCollectedIsNotAcknowledged` in `internal/protocol/steward/ledger`.

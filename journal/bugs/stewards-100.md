@@ -2,7 +2,7 @@
 
 Status: fixed. The fix below has since given way to [one rule for every start](../one-history.md#whose-answers-a-steward-waits-for), which needs no note on disk.
 
-**Found by.** A tester of the promises, on the real programs.
+**Found by.** A trial of the promises, on the real programs.
 
 **How it showed.** Three stewards of four were restored from backups, and waited as they should. The fourth, which had the whole ledger, was started, and they fetched its blocks. From the block of the last epoch on, they voted again on blocks that had long been decided. If the fourth paused for six seconds, they decided other blocks and issued epochs, and then halted when it woke. Cancelled invitations were missing from the second history. Without a pause, their votes could clash with their old ones and stop the ledger, which failed `TestForgetfulStewardsStartNoSecondLedger` once in nine runs.
 

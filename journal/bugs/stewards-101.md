@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The developer who fixed [stewards-100](stewards-100.md).
+**Found by.** The work on [stewards-100](stewards-100.md).
 
 **How it showed.** A restored steward that was fetching blocks ended with a nil pointer in CometBFT's `PopRequest`. It took only that another steward hung up or restarted, or that its own consensus was stopped. Nothing was lost, but it had to be started again.
 

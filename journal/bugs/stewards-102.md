@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the fix of [stewards-100](stewards-100.md), on the real programs.
+**Found by.** A trial of the fix of [stewards-100](stewards-100.md), on the real programs.
 
 **How it showed.** Three stewards of four were restored, from their keys or from backups, and were shown the last block by the fourth. All four were killed before the three had fetched it, and the three started first. They decided other blocks, and accepted an invitation whose cancellation had been confirmed. When the fourth started, they exited.
 

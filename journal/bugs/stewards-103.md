@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The developer who fixed [stewards-102](stewards-102.md), by reading.
+**Found by.** The work on [stewards-102](stewards-102.md), by reading.
 
 **How it showed.** Only in a test. A restored steward was shown its forgotten precommit in round 2 of a stuck block, and was allowed to resume that block. Its signer was left at the start of round 0, so it could have signed other votes for the steps in which it had already voted.
 

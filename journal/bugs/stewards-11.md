@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member may now leave while others are silent, as long as more than f live ones have had time to copy the bytes. With half of the peers dead, one liar can still make the ledger wait a day, as one more dead peer would.
 
-**Test.** `TestTwoMembersCannotFreezeTheirCohortsSeats`, `TestOnePeerCannotKeepTheDeadSeatedForEver` and `TestTwoMembersThatTakeTurnsToBeAwayKeepNobodySeatedBeyondItsTenure` in `internal/protocol/ledger`. The first form of the fix rotated only the newest member when tenures were very short, which `TestEveryMemberRotatesThoughTenuresAreShorterThanAHandover` shows.
+**Test.** `TestTwoMembersCannotFreezeTheirCohortsSeats`, `TestOnePeerCannotKeepTheDeadSeatedForEver` and `TestTwoMembersThatTakeTurnsToBeAwayKeepNobodySeatedBeyondItsTenure` in `internal/protocol/steward/ledger`. The first form of the fix rotated only the newest member when tenures were very short, which `TestEveryMemberRotatesThoughTenuresAreShorterThanAHandover` shows.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester of the operator's tools, on the real programs.
+**Found by.** The trial of the operator's tools, on the real programs.
 
 **How it showed.** The four stewards were replaced one at a time, and an owner ran no command meanwhile. Its `revoke` then exited with 6 every time and blamed the stewards, though the genesis had seeds that were running. `register` and `stewards` failed too. A first `status` said that the stewards were out of reach. Any `get` cured all that. It broke P70, P77 and P81.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester of the core, on the real programs.
+**Found by.** The trial of the core, on the real programs.
 
 **How it showed.** A gateway whose genesis had no seeds served nothing while all four stewards were replaced. Every read then gave 503, until it was given a new genesis. That broke P70.
 

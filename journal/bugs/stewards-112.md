@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester who attacked the fix of [stewards-91](stewards-91.md), on the real programs.
+**Found by.** An attack on the fix of [stewards-91](stewards-91.md), on the real programs.
 
 **How it showed.** While the ledger could make no block, seven peers ran for five seconds with their stores unmounted. They were then restored from old backups. None took a new id, the verdict was `ok`, and a strict read gave an old revision as fresh. That broke P11 and P51.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAHeartbeatFromAnotherStoreDoesNotEraseTheMarkOfTheEnrolledOne` in `internal/protocol/stewardship`.
+**Test.** `TestAHeartbeatFromAnotherStoreDoesNotEraseTheMarkOfTheEnrolledOne` in `internal/protocol/steward/stewardship`.

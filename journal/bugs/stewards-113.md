@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [stewards-110](stewards-110.md) and [stewards-111](stewards-111.md) had left.
 
-**Found by.** The tester who attacked those fixes, on the real programs.
+**Found by.** An attack on those fixes, on the real programs.
 
 **How it showed.** The genesis had no seeds, and all the stewards were replaced. A gateway that was then killed and started again refused every read. An idle owner's `revoke` exited with 6, though its home had routes to running peers.
 

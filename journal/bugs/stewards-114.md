@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The tester who attacked the fix of [verdict-171](verdict-171.md), on the real programs.
+**Found by.** An attack on the fix of [verdict-171](verdict-171.md), on the real programs.
 
 **How it showed.** A steward that got SIGHUP, as at a logout, ended with "send on closed channel", sixteen times of sixteen. It started again with no harm.
 

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If such members are in fact gone, the incomplete term is issued five seconds later. The ledger's rules stay at version 4, as for [stewards-90](stewards-90.md).
 
-**Test.** `TestNoGapOpensWhileThoseWhoDepartAreStillThereToHandOver` in `internal/protocol/ledger`.
+**Test.** `TestNoGapOpensWhileThoseWhoDepartAreStillThereToHandOver` in `internal/protocol/steward/ledger`.

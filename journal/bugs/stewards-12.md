@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The transaction has one more field, in version 4 of the messages and of the rules.
 
-**Test.** `TestALossThatWasResolvedCanBeFiledAgain` and `TestOnlyNewWordsOfMoreThanFMembersReopenAFindingOrResolveItAgain` in `internal/protocol/ledger`.
+**Test.** `TestALossThatWasResolvedCanBeFiledAgain` and `TestOnlyNewWordsOfMoreThanFMembersReopenAFindingOrResolveItAgain` in `internal/protocol/steward/ledger`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None was measured. The ledger's rules stay at version 4, as for [stewards-90](stewards-90.md).
 
-**Test.** `TestATermThatCannotOpenIsEndedThoughASeatWaitsToBeGivenBack` in `internal/protocol/ledger`. `TestNoCohortIsLeftWaitingWhileThereArePeersToSeat` looks for more such cases at random. It fails for about one seed in sixty without the fix, and it found [stewards-121](stewards-121.md).
+**Test.** `TestATermThatCannotOpenIsEndedThoughASeatWaitsToBeGivenBack` in `internal/protocol/steward/ledger`. `TestNoCohortIsLeftWaitingWhileThereArePeersToSeat` looks for more such cases at random. It fails for about one seed in sixty without the fix, and it found [stewards-121](stewards-121.md).

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A peer that leaves and returns during such a handover rests one Handover longer for that seat. The ledger's rules stay at version 4, as for [stewards-90](stewards-90.md).
 
-**Test.** `TestOldMembersThatDieDuringAHandoverAreMissedThoughTheyHaveNoSeat` in `internal/protocol/ledger`. `TestNoCohortIsLeftWaitingWhileThereArePeersToSeat` now passes for 20,000 seeds.
+**Test.** `TestOldMembersThatDieDuringAHandoverAreMissedThoughTheyHaveNoSeat` in `internal/protocol/steward/ledger`. `TestNoCohortIsLeftWaitingWhileThereArePeersToSeat` now passes for 20,000 seeds.

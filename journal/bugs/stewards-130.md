@@ -2,7 +2,7 @@
 
 Status: fixed. The spare file, and its tests, have since given way to the log of [stewards-135](stewards-135.md).
 
-**Found by.** A tester of the operator's tools, on the real programs.
+**Found by.** A trial of the operator's tools, on the real programs.
 
 **How it showed.** Three members were backed up, the disks of all four stewards were filled, and a write was saved. Half a minute later the members were killed, the stewards were restarted with room, and the three came back from their backups. No store took a new id. A strict read gave the old revision with no gap, and a write on condition of that revision succeeded.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the operator's tools, on the real programs.
+**Found by.** A trial of the operator's tools, on the real programs.
 
 **How it showed.** With one of four stewards full, `nominate` accepted a council of three that needed it, and the ledger and all writes stopped. With all four full, the verdict stayed `ok` though the ledger was stuck. The metric `lanternpost_steward_caught_up` stayed 1.
 

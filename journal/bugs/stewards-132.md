@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [stewards-130](stewards-130.md) had left. The spare file, and its tests, have since given way to the log of [stewards-135](stewards-135.md).
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** The stewards were given that fix while nobody wrote, and their disks then filled. The first write was saved and its marks were not, so three backups passed after the stewards' restart.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It came with the fix of [stewards-130](stewards-130.md).
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** One steward's file of marks could not be replaced. The verdict was `ok`, `nominate` accepted a council that needed that steward, and all writes stopped. Also, a steward with a full disk had begun to log that its ledger was too old.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [stewards-131](stewards-131.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A council of two grew to three. The vote carried, and the ledger and all writes stopped until the newcomer had room.
 

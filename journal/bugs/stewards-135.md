@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [stewards-130](stewards-130.md) had left.
 
-**Found by.** The developer who fixed stewards-130.
+**Found by.** The work on stewards-130.
 
 **How it showed.** In a test, a steward could not write its marks, heard a peer twice, and was restarted. It then did not know that peer's backup for one.
 

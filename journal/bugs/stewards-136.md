@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [stewards-134](stewards-134.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A waiting newcomer was restarted on a full disk. A vote for a council that needed it carried, and the ledger and all writes stopped until it had room. No answer was wrong, and nothing was lost.
 

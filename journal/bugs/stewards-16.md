@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One handover for each such seat.
 
-**Test.** `TestAPardonedPeerThatKeptItsSeatAnswersForItsNextFork` in `internal/protocol/ledger`.
+**Test.** `TestAPardonedPeerThatKeptItsSeatAnswersForItsNextFork` in `internal/protocol/steward/ledger`.

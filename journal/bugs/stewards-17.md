@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Beyond that, only a vote of the stewards cancels an unused invitation.
 
-**Test.** `TestAnInviterCannotGrowTheLedgerByFalseCancellations` in `internal/protocol/ledger`.
+**Test.** `TestAnInviterCannotGrowTheLedgerByFalseCancellations` in `internal/protocol/steward/ledger`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more command at the founding.
 
-**Test.** `TestANetworkFoundedAsInTheREADMEServesNewReadersWithoutItsStewards` in `cmd/lanternpost`.
+**Test.** `TestANetworkFoundedAsInTheGuideServesNewReadersWithoutItsStewards` in `cmd/lanternpost`.

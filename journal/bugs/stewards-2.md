@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A handover that does need a restarted member waits 50 s for it with the public timings, and not 25 s.
 
-**Test.** `TestOneMemberThatKeepsRestartingCannotKeepItsCohortClosed` in `e2e`, and `TestAHandoverOfAnyLengthEndsThoughAMemberKeepsRestarting` in `internal/protocol/ledger`.
+**Test.** `TestOneMemberThatKeepsRestartingCannotKeepItsCohortClosed` in `e2e`, and `TestAHandoverOfAnyLengthEndsThoughAMemberKeepsRestarting` in `internal/protocol/steward/ledger`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A heartbeat has one more byte, in version 4 of the messages. No real peer has been run with so many seats.
 
-**Test.** `TestAHeartbeatGathersMoreSeatsThanFitInAMessage` in `internal/protocol/membership`, and `TestAPeerCanBeToldOfMoreSeatsThanFitInAMessage` in `internal/protocol/ledger`.
+**Test.** `TestAHeartbeatGathersMoreSeatsThanFitInAMessage` in `internal/protocol/peer/membership`, and `TestAPeerCanBeToldOfMoreSeatsThanFitInAMessage` in `internal/protocol/steward/ledger`.

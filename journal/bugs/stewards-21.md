@@ -14,4 +14,4 @@ We had twice concluded that no fix was possible, because we looked only for a be
 
 **Cost.** A stamp is 32 bytes longer for each doubling of the cohorts. The proof that `put` returns is undated until it is exported again.
 
-**Test.** `TestRetiredMembersCannotBackdateWhateverTheClocksShow` in `internal/protocol/ledger`, which replaces the test of expiry dates, and `TestRetiredKeysNeverPassAsAnchoredNorOutrankALaterTerm` in `e2e`.
+**Test.** `TestRetiredMembersCannotBackdateWhateverTheClocksShow` in `internal/protocol/steward/ledger`, which replaces the test of expiry dates, and `TestRetiredKeysNeverPassAsAnchoredNorOutrankALaterTerm` in `e2e`.

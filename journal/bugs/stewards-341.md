@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more round of questions for the last vote. The last `nominate` waits until the council has changed.
 
-**Test.** `TestAMotionIsCarriedOnlyIfItsEffectIsSeen` in `internal/protocol/council`.
+**Test.** `TestAMotionIsCarriedOnlyIfItsEffectIsSeen` in `internal/protocol/common/council`.

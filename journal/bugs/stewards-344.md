@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** For a heartbeat after such copies are released, only the stewards' count holds a writer to the quota at that member.
 
-**Test.** `TestWhatAFormerSeatLeftBehindDoesNotCountAgainstAQuota` in `internal/protocol/quota`.
+**Test.** `TestWhatAFormerSeatLeftBehindDoesNotCountAgainstAQuota` in `internal/protocol/peer/quota`.

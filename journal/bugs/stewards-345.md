@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A steward remembers up to a million weights. A cohort that has been out of reach ever since it was made, or since the steward started, keeps all counts from falling until it answers.
 
-**Test.** `TestACountFallsOnlyOnTheWordOfMembers` in `internal/protocol/quota`.
+**Test.** `TestACountFallsOnlyOnTheWordOfMembers` in `internal/protocol/peer/quota`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestTroublesNameTheMissingStewardAndTheDisk` in `internal/protocol/council`, and `TestAStewardWithAFullDiskSaysThatItIsStalled` in `internal/steward`.
+**Test.** `TestTroublesNameTheMissingStewardAndTheDisk` in `internal/protocol/common/council`, and `TestAStewardWithAFullDiskSaysThatItIsStalled` in `internal/steward`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAVoteForACarriedMotionIsNotCalledWithdrawn` in `internal/protocol/council`.
+**Test.** `TestAVoteForACarriedMotionIsNotCalledWithdrawn` in `internal/protocol/common/council`.

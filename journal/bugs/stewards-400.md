@@ -21,6 +21,8 @@ P66 does not rule such a fix out in so many words, since it counts a backup that
 | Most peers store each precommit before it is sent | That is safe. But the ledger would stop whenever most peers are away, which is when it is needed to replace them, and at a founding there are none. |
 | An epoch which says that D takes no part until a later one | That is safe, and helps only if D was gone before the cut. It is a change of council, which `nominate` already makes. |
 
+The quorum of peers does not change this. They hold only what has been reported as done, and D may have a block that has not.
+
 So replace a dead steward without delay.
 
 **Cost.** None.

@@ -13,4 +13,4 @@ At first every peer had the short wait, from the loss of its seat. An independen
 
 **Cost.** A new level, below which the bug remains. A peer that has filled twice, or a small one that has filled once, stays under its share for four days with the public timings, even if another program filled its disk. One that never fits is still tried after 4, 16 and 64 days, and then once in a tenure. `disks/6` watches for 165 s, and so ends before the second try.
 
-**Test.** `TestAPeerThatIsSmallerThanASeatIsNotSeatedAgainAndAgain`, `TestAFullPeersWaitBeginsWhenItHasRoomAgain` and `TestAPeerThatWaitsStillRelievesAFullOne` in `internal/protocol/ledger`.
+**Test.** `TestAPeerThatIsSmallerThanASeatIsNotSeatedAgainAndAgain`, `TestAFullPeersWaitBeginsWhenItHasRoomAgain` and `TestAPeerThatWaitsStillRelievesAFullOne` in `internal/protocol/steward/ledger`.

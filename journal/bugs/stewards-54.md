@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestDiagnosisNamesTheCause` in `internal/protocol/survey`.
+**Test.** `TestDiagnosisNamesTheCause` in `internal/protocol/client/survey`.

@@ -1,6 +1,6 @@
 # stewards-560: With four stewards, one dead and one restored stop writes until the dead one returns or `--without` is given
 
-Status: open. Listed as `stewards-23`.
+Status: a limit of [the threat model](../../docs/design.md#threat-model). Listed as `stewards-23`.
 
 **Found by.** It is what [stewards-23](stewards-23.md) had left, and had no test.
 

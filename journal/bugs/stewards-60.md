@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneStewardCannotHideTheNameOrChangeTheDateOfAFinding` in `internal/protocol/survey`.
+**Test.** `TestOneStewardCannotHideTheNameOrChangeTheDateOfAFinding` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** With four stewards, a handover begins one round trip to a steward later, and stewards answer twice as many requests for seats. With more stewards it takes one more for each that may be lying. A steward that is silent costs a member 0.4 s one time in two, where it was one in four.
 
-**Test.** `TestOneStewardCannotMisleadAHandover` in `internal/protocol/membership`.
+**Test.** `TestOneStewardCannotMisleadAHandover` in `internal/protocol/peer/membership`.

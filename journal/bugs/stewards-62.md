@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAStewardThatHasMovedIsAskedAtItsNewAddress` in `internal/protocol/survey`.
+**Test.** `TestAStewardThatHasMovedIsAskedAtItsNewAddress` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A handover next to such a peer asks three stewards of four, and not two. An honest peer that moves at that very moment may be missed for one attempt.
 
-**Test.** `TestAPeerThatKeepsMovingCannotHoldUpAHandover` in `internal/protocol/membership`.
+**Test.** `TestAPeerThatKeepsMovingCannotHoldUpAHandover` in `internal/protocol/peer/membership`.

@@ -1,6 +1,6 @@
 # stewards-701: Whoever keeps getting new identities captures a chosen cohort in the end
 
-Status: open. Listed as `K23`.
+Status: a limit of [the threat model](../../docs/design.md#threat-model). Listed as `K23`.
 
 **Found by.** It was admitted before, and had no test.
 
@@ -12,4 +12,4 @@ Status: open. Listed as `K23`.
 
 **Cost.** None.
 
-**Test.** `TestNewIdentitiesDoNotCaptureAChosenCohort` in `internal/protocol/ledger`.
+**Test.** `TestNewIdentitiesDoNotCaptureAChosenCohort` in `internal/protocol/steward/ledger`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** In a network that has had evictions, stewards who hear between one and t-1 peers in all may be named only as one of two reasons, and the cause is then given as `cohort`.
 
-**Test.** `TestEvictionsAreNotBlamedOnTheStewardsWhenAnotherPeerIsDead` and `TestDiagnosisNamesTheCause` in `internal/protocol/survey`.
+**Test.** `TestEvictionsAreNotBlamedOnTheStewardsWhenAnotherPeerIsDead` and `TestDiagnosisNamesTheCause` in `internal/protocol/client/survey`.

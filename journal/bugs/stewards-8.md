@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestFullMembersAreRelievedWhileCohortsAreToMerge` and `TestFullMembersAreRelievedWhileACohortHasAGap` in `internal/protocol/ledger`.
+**Test.** `TestFullMembersAreRelievedWhileCohortsAreToMerge` and `TestFullMembersAreRelievedWhileACohortHasAGap` in `internal/protocol/steward/ledger`.

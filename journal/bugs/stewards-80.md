@@ -12,4 +12,4 @@ Status: fixed. It is what [stewards-61](stewards-61.md) and [stewards-70](stewar
 
 **Cost.** A member also checks those earlier charters that its handover would have passed over, 64 at most.
 
-**Test.** `TestOneStewardCannotSpoilTheSignaturesOfASeat` in `internal/protocol/membership`.
+**Test.** `TestOneStewardCannotSpoilTheSignaturesOfASeat` in `internal/protocol/peer/membership`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneMemberCannotKeepRestartedOnesFromVoting` in `internal/protocol/ledger`.
+**Test.** `TestOneMemberCannotKeepRestartedOnesFromVoting` in `internal/protocol/steward/ledger`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** stewards-483 is open again. It takes three wrong clocks at once, and admits only somebody who was invited.
 
-**Test.** `TestOneClockThatIsLeftAheadSpoilsNoInvitation` in `internal/protocol/ledger`.
+**Test.** `TestOneClockThatIsLeftAheadSpoilsNoInvitation` in `internal/protocol/steward/ledger`.

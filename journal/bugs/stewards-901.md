@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A claim is the lesser of `--max-disk` and what the uplink carries in six hours. So a larger disk ends no wait where the uplink sets the claim, or where there is no `--max-disk`. A restart forgets the uplink's speed, so it can end the wait of a peer that claimed under half its disk.
 
-**Test.** `TestADoubledLimitEndsAFullPeersWaitWhateverItsInvitationSays` in `internal/protocol/ledger`.
+**Test.** `TestADoubledLimitEndsAFullPeersWaitWhateverItsInvitationSays` in `internal/protocol/steward/ledger`.

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [store-90](store-90.md) has left.
 
-**Found by.** The developer who fixed store-90.
+**Found by.** The work on store-90.
 
 **How it showed.** In a test. A store filled several files after its index was last saved, the disk ran out of inodes, and none of those files was freed. A busy peer saves its index every 30 s, or after 64 MiB, so this concerns its last few files. Older ones are freed, and if that leaves inodes enough to save the index, so are these.
 

@@ -14,4 +14,4 @@ Hiding unsynced bytes from every query would have refused reads just after a wri
 
 **Cost.** An `add` of a folder that is listed makes one more read, beside its uploads. An `add` or a `move` that meets an unsynced revision writes it again. Members of earlier releases still vouch for what they have not synced. A read can still raise a floor to such a revision, as in reads-742.
 
-**Test.** `TestWhatAMemberShowsAsHeldSurvivesAPowerCut` and `TestAnUnsyncedRevisionIsServedAtOnceAndVouchedForAfterUpkeep` in `internal/protocol/cohort`, and `TestAnAddDoesNotRelyOnAWriteThatAwaitsItsSync` in `archive`.
+**Test.** `TestWhatAMemberShowsAsHeldSurvivesAPowerCut` and `TestAnUnsyncedRevisionIsServedAtOnceAndVouchedForAfterUpkeep` in `internal/protocol/peer/cohort`, and `TestAnAddDoesNotRelyOnAWriteThatAwaitsItsSync` in `archive`.

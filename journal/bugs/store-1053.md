@@ -1,6 +1,6 @@
 # store-1053: A member cannot hand over a vote whose proof a failed sync has cut off
 
-Status: open.
+Status: fixed.
 
 **Found by.** It is what the fix of [store-1050](store-1050.md) has left.
 
@@ -9,8 +9,8 @@ An independent test then showed it on the real programs, with the fault timed by
 
 **Cause.** The index replaced the vote's row with the proof's, and cannot go back.
 
-**Fix.** To serve the proof from memory caused store-1050. The index would have to be able to go back, as for [store-944](store-944.md).
+**Fix.** The store stops, and its peer [starts anew](../starting-anew.md) on what was durable. To serve the proof from memory had caused store-1050.
 
-**Cost.** None.
+**Cost.** One term.
 
-**Test.** `TestAVoteIsHandedOverThoughTheSyncOfItsProofHasFailed` in `internal/storage/store` is marked.
+**Test.** `TestAVoteIsHandedOverThoughTheSyncOfItsProofHasFailed` in `internal/storage/store`, and `TestAPeerWhoseSyncsFailServesWhatItHasAndWritesOnceTheyWork` in `internal/peer`.

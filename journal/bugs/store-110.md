@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the fixes to the store, on the real programs.
+**Found by.** A trial of the fixes to the store, on the real programs.
 
 **How it showed.** Three members of a cohort ran out of inodes. Every `put` then failed with exit code 6, while the verdict was `ok` and three peers with room never got the seats. When a healthy member was restarted, the verdict became `damaged`, and a gap was opened and written off although nothing was lost.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the fixes to the store, on the real programs.
+**Found by.** A trial of the fixes to the store, on the real programs.
 
 **How it showed.** `leave` did not end on a member that had no free inodes and whose last file was full. Three such members could also keep a term from opening, which was one half of the gap in [store-110](store-110.md).
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The developer who fixed store-111.
+**Found by.** The work on store-111.
 
 **How it showed.** The peer handed everything over and stopped, and `leave` said that it had not handed its data over.
 

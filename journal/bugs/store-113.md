@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the fixes to the store, on the real programs.
+**Found by.** A trial of the fixes to the store, on the real programs.
 
 **How it showed.** Other files took every byte of a member's disk, and its operator ran `leave`. Its seats moved and the verdict was `ok`, but the command still waited after 100 s. Nothing is lost. It ended within 5 s once there was room.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** 128 KiB, or 256 to 512 bytes for each revision if that is more, which counts against `--max-disk`. A program that goes on filling the disk can take the freed bytes first, and a store that has never had room has no spare.
 
-**Test.** `TestAStoreWithNoFreeByteReleasesACopy` and `TestAStoreWithNoFreeByteReleasesCopiesOnARealDisk` in `internal/storage/store`. The first used to shrink the disk below what was in use, so that no deletion gave a byte back. It now takes every free byte, as another program would. `TestAHolderWithNoFreeByteReleasesItsCopies` in `internal/protocol/repair` shows that a release gives up the spare.
+**Test.** `TestAStoreWithNoFreeByteReleasesACopy` and `TestAStoreWithNoFreeByteReleasesCopiesOnARealDisk` in `internal/storage/store`. The first used to shrink the disk below what was in use, so that no deletion gave a byte back. It now takes every free byte, as another program would. `TestAHolderWithNoFreeByteReleasesItsCopies` in `internal/protocol/peer/repair` shows that a release gives up the spare.

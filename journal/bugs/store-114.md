@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [store-111](store-111.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** Three members had no free inodes, and the owner pruned some large blocks. A healthy member then restarted, and the new term never opened. That broke P59.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [store-112](store-112.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A member with no free inodes was told to leave, and was restarted. It kept its seat, though `leave` had said that it would carry on.
 

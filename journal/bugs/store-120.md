@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the core's promises, on the real programs.
+**Found by.** A trial of the core's promises, on the real programs.
 
 **How it showed.** Seven peers were killed while they pruned a block of 30,000 or 45,000 revisions. Each came back with a different number of them, and none had the order. Repair never ended, saved revisions were absent with no order in the log to say why, and with local timers the cohort was written off.
 In a test, a full disk, a failed write and a failed read of the index did the same, with no crash, to a block of 1,200 revisions. Any prune of more than a page, which is 512 revisions, was open to that.

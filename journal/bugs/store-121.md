@@ -2,7 +2,7 @@
 
 Status: fixed. It came with the fix of [store-120](store-120.md).
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** `b1b6fac` had left a prune half done, and had compacted its stores. After the upgrade the verdict was `damaged` over a revision that the owner had asked to drop, and `move` exited with 4 whatever it was given.
 

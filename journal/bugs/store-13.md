@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** An owner can gain three copies of a block in that reserve for each wait. A disk that has no reserve left still refuses.
 
-**Test.** `TestAnOwnerWhoseTriesAreUsedUpAtAFullMemberCanDeleteAfterAWait` in `internal/protocol/cohort`.
+**Test.** `TestAnOwnerWhoseTriesAreUsedUpAtAFullMemberCanDeleteAfterAWait` in `internal/protocol/peer/cohort`.

@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [store-121](store-121.md) had left. [store-131](store-131.md) has since replaced this fix and its test.
 
-**Found by.** A tester of the operator's tools, on the real programs.
+**Found by.** A trial of the operator's tools, on the real programs.
 
 **How it showed.** `b1b6fac` had left a prune half done, and had compacted its stores. At the upgrade one peer of seven rebuilt its index, which was damaged, or deleted, or on a disk with no free inodes. `move` then exited with 4 whatever it was given, over a revision that the owner had asked to drop.
 
@@ -14,4 +14,4 @@ A block's newest revision is never left out, nor is an order to prune, or a revi
 **Cost.** One more round of questions, only where lists differ that much. A silent or slow member can make each question last 3 to 12 s. No message or format changes.
 Pruned revisions that the rebuild has brought back whole are still moved; the `prune` had ended with an unknown outcome, and can be run again in the new network.
 
-**Test.** `TestABareProofIsLeftOutOnlyIfAnHonestMemberHasPrunedIt` in `internal/protocol/survey`.
+**Test.** `TestABareProofIsLeftOutOnlyIfAnHonestMemberHasPrunedIt` in `internal/protocol/client/survey`.

@@ -2,7 +2,7 @@
 
 Status: fixed. It was what [store-130](store-130.md) had left.
 
-**Found by.** A tester of the operator's tools, on the real programs.
+**Found by.** A trial of the operator's tools, on the real programs.
 
 **How it showed.** As in store-130. The peer that has rebuilt its index has a `loss` finding for a revision that the owner asked to drop, and counts it as stuck. `log` lists that revision, and `get` of it is refused. With the index deleted at all seven members, `move` still exits with 4, though it moves every other revision.
 

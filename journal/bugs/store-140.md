@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [store-115](store-115.md) had left.
 
-**Found by.** A tester of the operator's tools, on the real programs.
+**Found by.** A trial of the operator's tools, on the real programs.
 
 **How it showed.** A member with a full disk was told to leave, was given room, and was restarted five seconds later. It kept its seat, though `leave` had said that it would carry on.
 

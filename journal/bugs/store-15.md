@@ -10,14 +10,10 @@ Status: open. To hold those proofs to the quota was tried and undone.
 
 **Fix.** None yet. To hold such proofs to the quota could lose a saved revision ([store-19](store-19.md)). Otherwise a new member would have to ask for each block's charge, and believe what f+1 members say. But of the t members that it hears, only one need be an honest voter, and one liar's word would let it shut any collection. To carry them all in the handover would make every write wait for them.
 
-Since [repair-20](repair-20.md), new members inherit those proposals, and with them their weight. Since [repair-150](repair-150.md), none expires at any peer. Three cases are left, and in each the owner needs the votes of t members that lack the weight or lie.
-
-- A new member votes as soon as its term opens, and inherits later. Until then it admits another quota's worth, of any size.
-- Tombstones and other empty proposals are never inherited, so their weight is forgotten for good. Their proofs take about 2 kB each.
-- What nobody could inherit before the voters released it is forgotten too, as in [repair-60](repair-60.md). We know this case only by reading.
+For a time new members inherited those proposals, and with them their weight. That left the moments before they had done so, and empty proposals. Now that [superseded proposals expire](../expiry.md), a member that stays keeps the weight, and a new one never learns it. The owner needs the votes of t members that lack the weight or lie.
 
 **Cost.** None.
 
-**Test.** `TestANewMemberKnowsWhatExpiredProposalsWeigh` in `internal/protocol/cohort` shows the first case. Despite its name, nothing expires in it, and it checks that. `TestAnHeirKnowsWhatEmptyProposalsWeigh` in `internal/protocol/repair` shows the second. Both are marked as expected to fail. `TestAnHeirKnowsWhatProposalsWithContentWeigh` shows what inheriting has fixed.
+**Test.** `TestANewMemberKnowsWhatExpiredProposalsWeigh` in `internal/protocol/peer/cohort` is marked as expected to fail. `TestExpiryGivesAnOwnerNoMoreThanOneQuotaAtEachMember` holds the bound: one more quota for every t−f honest members that are replaced, or whose index is rebuilt. While members inherited, those had to be new at the same time.
 
 **Meanwhile.** Only an owner with a changed program can do this, and nothing is lost by it; if a collection is far over its quota, ask its owner to prune.

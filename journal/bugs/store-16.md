@@ -12,6 +12,6 @@ Status: open. One fix was built, and undone because it shut out honest writers.
 
 **Cost.** None.
 
-**Test.** `TestOneWritersLargeProposalsCannotHoldUpAHandover` in `internal/protocol/cohort`, marked as expected to fail.
+**Test.** `TestOneWritersLargeProposalsCannotHoldUpAHandover` in `internal/protocol/peer/cohort`, marked as expected to fail.
 
 **Meanwhile.** Only a registered writer with a changed program can do this, and nothing is lost while the cohort waits; the collection's quota bounds the wait.

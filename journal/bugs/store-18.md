@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A peer that cannot read its index hands over no term until it can.
 
-**Test.** `TestAFailedReadDoesNotHideThatAStoreIsFromABackup`, `TestAFailedWriteDoesNotHideThatAStoreIsFromABackup` and `TestAStoreIsNotCheckedWhileItsNoteCannotBeRead` in `internal/protocol/membership`.
+**Test.** `TestAFailedReadDoesNotHideThatAStoreIsFromABackup`, `TestAFailedWriteDoesNotHideThatAStoreIsFromABackup` and `TestAStoreIsNotCheckedWhileItsNoteCannotBeRead` in `internal/protocol/peer/membership`.

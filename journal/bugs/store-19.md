@@ -12,6 +12,6 @@ Status: open. A fix was tried and undone, since it could lose a saved revision.
 
 **Cost.** None.
 
-**Test.** `TestProofsThatWereKeptBackCannotTakeACollectionFarPastItsQuota` in `internal/protocol/cohort`, two of whose cases are marked as expected to fail.
+**Test.** `TestProofsThatWereKeptBackCannotTakeACollectionFarPastItsQuota` in `internal/protocol/peer/cohort`, two of whose cases are marked as expected to fail.
 
 **Meanwhile.** Only an owner with a changed program can do this, and nothing is lost by it; if a collection is far over its quota, ask its owner to prune.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAStrangerCannotLengthenAnOwnersWait` in `internal/protocol/cohort`.
+**Test.** `TestAStrangerCannotLengthenAnOwnersWait` in `internal/protocol/peer/cohort`.

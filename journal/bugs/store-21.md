@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestWhatACollectionHasFreedGivesItNoMoreTries` in `internal/protocol/quota`.
+**Test.** `TestWhatACollectionHasFreedGivesItNoMoreTries` in `internal/protocol/peer/quota`.

@@ -12,6 +12,6 @@ Status: open. Its ordinary cause is fixed, and no safe fix was found for the res
 
 **Cost.** None.
 
-**Test.** `TestAFullMemberFinishesItsHandoverWhateverIsPending` in `internal/protocol/cohort`, marked as expected to fail.
+**Test.** `TestAFullMemberFinishesItsHandoverWhateverIsPending` in `internal/protocol/peer/cohort`, marked as expected to fail.
 
 **Meanwhile.** Where another program has left their disks no free byte, one small unfinished write is enough. If three members of a cohort are full and it stays in handover, give one of them more room, or add a peer; nothing is lost while it waits.

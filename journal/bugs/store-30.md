@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A store that cannot write this note takes no other record either.
 
-**Test.** `TestAStoreFromABackupDoesNotGrowWithoutItsNote` and `TestANoteThatCouldNotBeWrittenIsNotWrittenOnceTheStoreIsChecked` in `internal/protocol/membership`.
+**Test.** `TestAStoreFromABackupDoesNotGrowWithoutItsNote` and `TestANoteThatCouldNotBeWrittenIsNotWrittenOnceTheStoreIsChecked` in `internal/protocol/peer/membership`.

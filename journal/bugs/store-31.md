@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** That copy stays until it has been readable for a whole wait, or every member has it. A restart of the holder allows one more new wait.
 
-**Test.** `TestASectorThatComesAndGoesHoldsUpTheReleaseOfNoOtherCopy` in `internal/protocol/repair`.
+**Test.** `TestASectorThatComesAndGoesHoldsUpTheReleaseOfNoOtherCopy` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestACopyThatIsReadOnlyToCheckReceiptsIsNotReleased` in `internal/protocol/repair`.
+**Test.** `TestACopyThatIsReadOnlyToCheckReceiptsIsNotReleased` in `internal/protocol/peer/repair`.

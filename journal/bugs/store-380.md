@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One bad sector makes `oldest_scrub_seconds` grow for one more pass. A bad sector in the index silences its peer for the minute until that is rebuilt.
 
-**Test.** `TestAMemberWhoseDiskReadsNothingGivesNoStatus` in `internal/protocol/repair`, and `TestAPeerSendsNoHeartbeatsWhileItsDiskIsOutOfService` in `internal/protocol/membership`.
+**Test.** `TestAMemberWhoseDiskReadsNothingGivesNoStatus` in `internal/protocol/peer/repair`, and `TestAPeerSendsNoHeartbeatsWhileItsDiskIsOutOfService` in `internal/protocol/peer/membership`.

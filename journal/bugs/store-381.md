@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A copy may be written again after a failure that would have passed.
 
-**Test.** `TestADiskThatFailsReadsConvictsNobody` in `internal/steward/audit`, and `TestACopyThatCannotBeReadIsNotVouchedForUntilItIsReplaced` in `internal/protocol/repair`.
+**Test.** `TestADiskThatFailsReadsConvictsNobody` in `internal/steward/audit`, and `TestACopyThatCannotBeReadIsNotVouchedForUntilItIsReplaced` in `internal/protocol/peer/repair`.

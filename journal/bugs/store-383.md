@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestRotThatCompactionFindsIsReportedAndWakesRepair` in `internal/protocol/repair`.
+**Test.** `TestRotThatCompactionFindsIsReportedAndWakesRepair` in `internal/protocol/peer/repair`.

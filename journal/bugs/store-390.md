@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Old revisions in a store that is nearly full stay without certificates until it has room and is restarted.
 
-**Test.** `TestCertificatesLeaveRoomForStamps` in `internal/storage/store`, and `TestCertificatesForOldRevisionsDoNotFillAStore` in `internal/protocol/repair`.
+**Test.** `TestCertificatesLeaveRoomForStamps` in `internal/storage/store`, and `TestCertificatesForOldRevisionsDoNotFillAStore` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Races that an honest writer has lost count against its quota until it prunes the block. A member that is new to a cohort, or has rebuilt its index, does not know of such weight, so the trick can still be repeated about once each time that a cohort's members have all changed ([store-15](store-15.md)).
 
-**Test.** `TestProposalsThatHaveExpiredCountUntilTheyArePruned` in `internal/protocol/quota`.
+**Test.** `TestProposalsThatHaveExpiredCountUntilTheyArePruned` in `internal/protocol/peer/quota`.

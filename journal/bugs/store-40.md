@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One sync for each copy that can be read again.
 
-**Test.** `TestAHolderWhoseDiskTakesNoWritesStillOffersACopyThatItCanReadAgain` in `internal/protocol/repair`.
+**Test.** `TestAHolderWhoseDiskTakesNoWritesStillOffersACopyThatItCanReadAgain` in `internal/protocol/peer/repair`.

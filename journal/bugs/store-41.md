@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A release can come one wait later after such a fault. A store that cannot take a proposal's proof keeps its other stray proposals in that cohort. A restart used to forget that a new wait was owed ([repair-133](repair-133.md)).
 
-**Test.** `TestAHolderDoesNotSpendItsPatienceOnRoundsThatItsDiskCutsShort` and `TestAProposalThatWasNeverProvenGoesAfterItsNewWait` in `internal/protocol/repair`.
+**Test.** `TestAHolderDoesNotSpendItsPatienceOnRoundsThatItsDiskCutsShort` and `TestAProposalThatWasNeverProvenGoesAfterItsNewWait` in `internal/protocol/peer/repair`.

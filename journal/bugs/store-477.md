@@ -1,6 +1,6 @@
 # store-477: A store whose index was lost before its first upgrade can report a pruned revision as lost
 
-Status: open. Listed as `store-131`.
+Status: a limit of [the threat model](../../docs/design.md#threat-model). Listed as `store-131`.
 
 **Found by.** It is what [store-131](store-131.md) had left.
 

@@ -12,4 +12,4 @@ Status: open. Listed as `K21`.
 
 **Cost.** None.
 
-**Test.** `TestProposalsThatAreSentToFourMembersAreCounted` in `internal/protocol/quota`.
+**Test.** `TestProposalsThatAreSentToFourMembersAreCounted` in `internal/protocol/peer/quota`.

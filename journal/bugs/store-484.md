@@ -8,10 +8,9 @@ Status: fixed. Listed as `K25`.
 
 **Cause.** Names are kept only in memory. See [the decision](../catalogue.md).
 
-**Fix.** Once the 128 MiB are in use, further names go into the index, and a listing merges the two. Nothing is pushed out, and no collection is too large. A block's keys are deleted with the block.
-Only the list in memory says that it is complete, so the index keeps its version, and `df229703` passes over those keys.
-A store that is nearly full, or cannot save its index, still drops lists, since a stranger must not fill its disk. It tries a collection that was too large again as soon as one of its blocks has left.
+**Fix.** The index has a key for every name, so no list is kept in memory, nothing is pushed out, and no collection is too large. See [names on disk](../catalogue.md#names-on-disk).
+`7748687b` kept the lists, and put into the index only the names that did not fit.
 
-**Cost.** About 100 bytes and twice the name on disk for each name that does not fit, and one more lookup in the index when a block leaves. A restart still reads the names from the log.
+**Cost.** About 40 bytes and the name on disk for each block. A store of an earlier release reads a collection's names from its log once, at the first listing. If it cannot save its index, it stops that at 64 MiB, since a stranger must not fill its memory.
 
-**Test.** `TestListingOneCollectionDoesNotPushOutTheNamesOfAnother` and `TestNamesThatDoNotFitInMemoryAreListedAndLeaveWithTheirBlocks` in `internal/storage/store`. The second also adds up the names that are in memory. `TestNamesTakeBoundedMemoryAndAreNeverCutShort` now has a disk with no room, and also checks that the refusal ends.
+**Test.** `TestNamesOutlastARestartAndGoWithTheirBlocks` and `TestListingsDoNotFillTheMemoryWhileTheIndexCannotBeSaved` in `internal/storage/store`.

@@ -17,5 +17,5 @@ To open the store again, as a restart does, is unsafe. That drops the doubtful r
 
 **Cost.** About 200 bytes of memory for each revision of such a leaver, whose cohorts are asked for receipts in every sweep until it has left. On a read-only home, only a `leave` that is waiting at the end exits with 0. A leave still waits for a restart if a failed sync has cut off a revision that no member serves.
 
-**Test.** `TestALeaveEndsOnAStoreThatCannotWriteButOnlyAgainstReceipts` in `internal/protocol/repair`, and `TestAPeerShowsThatItHasLeftOnlyWhileItHoldsItsHome` in `internal/storage/home`. The first replaces a marked test that asked the store to write again, which N61 forbids.
-The guards have their own tests in `internal/protocol/repair`: `TestAnUnwritableLeaverBelievesAPruneOnlyWithATrueOrderAndFiveMembers`, `TestALeaverWhoseCopyWasCutOffTakesNoReceiptsForOtherBytes` and `TestOnlyALeaverThatCannotWriteClearsWhatItCannotRemove`.
+**Test.** `TestALeaveEndsOnAStoreThatCannotWriteButOnlyAgainstReceipts` in `internal/protocol/peer/repair`, and `TestAPeerShowsThatItHasLeftOnlyWhileItHoldsItsHome` in `internal/storage/home`. The first replaces a marked test that asked the store to write again, which N61 forbids.
+The guards have their own tests in `internal/protocol/peer/repair`: `TestAnUnwritableLeaverBelievesAPruneOnlyWithATrueOrderAndFiveMembers`, `TestALeaverWhoseCopyIsUnreadableTakesNoReceiptsForOtherBytes` and `TestOnlyALeaverThatCannotWriteClearsWhatItCannotRemove`.

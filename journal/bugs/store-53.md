@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** After both faults, votes that really came to nothing are set aside too, and keep their files until their proofs or an order to prune them reach the store. `leave` already exits with 1 after those two faults.
 
-**Test.** `TestAHolderThatHasMislaidTheOnlyProofDoesNotDeleteTheBytes` in `internal/protocol/repair`.
+**Test.** `TestAHolderThatHasMislaidTheOnlyProofDoesNotDeleteTheBytes` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed. It was found by the test of random faults that showed [store-50](
 
 **Cost.** While such bytes stay, each sweep looks up their cohort and makes one survey for every 512 of them. `leave` still does not wait for them, but names them and exits with 1.
 
-**Test.** `TestAFormerMemberOffersBytesThatItSetAsideWithAVote` and `TestBytesThatWereSetAsideWithAVoteGetAWholeWait` in `internal/protocol/repair`.
+**Test.** `TestAFormerMemberOffersBytesThatItSetAsideWithAVote` and `TestBytesThatWereSetAsideWithAVoteGetAWholeWait` in `internal/protocol/peer/repair`.

@@ -14,4 +14,4 @@ A second file, `store.mark.checked`, has the mark with a checksum. `store.mark` 
 
 **Cost.** One more small file, and one more write a second without a sync. With a damaged mark, a backup that lacks only the last heartbeat passes for a crash, as that of a whole home does. At the first start after the upgrade there is no checksum yet, and any eight bytes are believed.
 
-**Test.** `TestAMarkThatCannotBeReadIsNotTakenForNone` in `internal/peer`, and `TestAStoreWhoseMarkIsLostKeepsItsIDOnlyIfTheStewardsVouchForIt` in `internal/protocol/membership`.
+**Test.** `TestAMarkThatCannotBeReadIsNotTakenForNone` in `internal/peer`, and `TestAStoreWhoseMarkIsLostKeepsItsIDOnlyIfTheStewardsVouchForIt` in `internal/protocol/peer/membership`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** An owner that only wants room can gain three copies of a block for each wait: under 60 in a year, unless the members restart. If the collection grows elsewhere in a member's store meanwhile, only the first of the three tries is sure to pass. For a member whose disk is full, see [store-13](store-13.md).
 
-**Test.** `TestAnOwnerWhoseTriesAreUsedUpCanDeleteAndPruneAfterAWait` in `internal/protocol/quota`.
+**Test.** `TestAnOwnerWhoseTriesAreUsedUpCanDeleteAndPruneAfterAWait` in `internal/protocol/peer/quota`.

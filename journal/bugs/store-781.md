@@ -14,4 +14,4 @@ The word of f+1 members was ruled out, since three liars could then hide a loss 
 
 **Cost.** Five bad members can now hide the true loss of such a revision from the other two, who were too few to make the verdict `damaged`. One more survey in each sweep while such revisions are missing. Pruned revisions that the rebuild has brought back whole stay until the owner prunes again.
 
-**Test.** `TestAHalfDonePruneIsNoLossIfAThresholdOfMembersKnowsOfIt` in `internal/protocol/repair`. It was not run on real stores of `b1b6fac`.
+**Test.** `TestAHalfDonePruneIsNoLossIfAThresholdOfMembersKnowsOfIt` in `internal/protocol/peer/repair`. It was not run on real stores of `b1b6fac`.

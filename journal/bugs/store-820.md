@@ -1,6 +1,6 @@
 # store-820: A disk that was mounted again cost its store the id, and a new store began in the bare mount point
 
-Status: open. The wait for the disk is built, but the store still takes a new id.
+Status: fixed.
 
 **Found by.** An independent test of the operator's tools.
 
@@ -11,7 +11,8 @@ Status: open. The wait for the disk is built, but the store still takes a new id
 **Fix.** A store remembers the mount points on its path, and stays out of service while one of them has no disk, unless a link has been changed to lead elsewhere. An independent test found that the wait at first lacked that exception.
 
 Keeping the id was built in `f2e97456`, and taken out before any release. It compared the segments' markers and lengths, but two stores that descend from one copy share their markers. In an independent test, seven peers kept their ids on longer forks, and `get --strict` returned superseded bytes. A fork can have the same id and even the same last record, so only a digest of the records would be certain, and a start does not read them all.
+The peer now [starts anew](../starting-anew.md) once the disk is back, and keeps such a digest of what it has written to the last segment.
 
-**Cost.** A peer whose disk is unmounted for good needs another disk there, or the steps of [store-911](store-911.md). The wait at first left that bug and [store-912](store-912.md). A peer whose whole home is away can leave small files, such as its findings, in the mount point. The disk gets its findings and its directory again when each next changes. For the findings that is at once, but only because the new id is itself a finding, so a fix that keeps the id must save them too.
+**Cost.** A peer whose disk is unmounted for good needs another disk there, or the steps of [store-911](store-911.md). The wait at first left that bug and [store-912](store-912.md). A peer whose whole home is away can leave small files, such as its findings, in the mount point. The disk gets its findings and its directory again when each next changes. For the findings that is at once, since the new start is itself a finding.
 
-**Test.** `TestAStoreKeepsItsIDWhenItsDiskIsMountedAgain` and `TestAStoreThatIsReplacedByAWholeCopyKeepsItsID` in `internal/storage/store` are marked. `TestAStoreWaitsForItsUnmountedDisk` and `TestAStoreFollowsItsLinkToAnotherDisk` show the wait, and `TestAStoreThatIsReplacedWhileOpenKeepsItsIDOnlyIfNothingIsMissing` has the fork.
+**Test.** `TestAStoreKeepsItsIDWhenItsDiskIsMountedAgain`, `TestAStoreThatIsReplacedByAWholeCopyKeepsItsID` and `TestAStoreFollowsItsLinkToAnotherDisk` in `internal/storage/store`, and `TestAPeerWhoseStoreIsReplacedByAWholeCopyStartsAnewOnIt` in `internal/peer`. `TestAStoreThatIsReplacedWhileOpenKeepsItsIDOnlyIfNothingIsMissing` has the fork.

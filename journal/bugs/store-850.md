@@ -14,4 +14,4 @@ An earlier fix took the growth to lie in this seat, and was undone. An independe
 
 **Cost.** Within 5 MiB of the limit, a write can wait for a weighing of its seat, at most once for each write that the collection has stored at that member. In one run with 5,000 revisions in the seat, the median write there took 40 ms, against 27. The revisions are read only if the seat's have changed.
 
-**Test.** `TestACohortKeepsToItsLimitBetweenWeighings` and `TestSmallWritesFillACohortExactlyWhileOthersGrow` in `internal/protocol/quota`.
+**Test.** `TestACohortKeepsToItsLimitBetweenWeighings` and `TestSmallWritesFillACohortExactlyWhileOthersGrow` in `internal/protocol/peer/quota`.

@@ -12,4 +12,4 @@ Status: open.
 
 **Cost.** None.
 
-**Test.** `TestACohortKeepsToItsLimitWhateverElseIsUnderWay` in `internal/protocol/quota` is marked.
+**Test.** `TestACohortKeepsToItsLimitWhateverElseIsUnderWay` in `internal/protocol/peer/quota` is marked.

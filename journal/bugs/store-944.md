@@ -1,6 +1,6 @@
 # store-944: A failed sync whose records cannot be read back keeps synced revisions from being served
 
-Status: open.
+Status: fixed.
 
 **Found by.** It is what the fix of [store-942](store-942.md) has left.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** The log reads the records back only once the sync has failed. The index no longer knows what they had replaced.
 
-**Fix.** None has been built. The log would have to keep a copy of every record until it is synced, or the index would have to be able to go back.
+**Fix.** The store stops, and its peer [starts anew](../starting-anew.md) on what was durable.
 
-**Cost.** None.
+**Cost.** One term.
 
-**Test.** `TestASyncedRevisionIsServedThoughAFailedSyncHasDroppedItsStampFromTheCache` in `internal/storage/store` is marked.
+**Test.** `TestASyncedRevisionIsServedThoughAFailedSyncHasDroppedItsStampFromTheCache` in `internal/storage/store`.

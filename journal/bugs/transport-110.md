@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If every cache of a piece trickles, the reader turns to the members no sooner than its budget allows, as before transport-80. With seven such pieces that took 7 s in place of 3.
 
-**Test.** `TestHonestCachesThatAreSlowStillServeAReadAndSpareTheMembers` and `TestAShortLastPieceDoesNotVouchForAReadersNarrowLine` in `internal/protocol/quorum`.
+**Test.** `TestHonestCachesThatAreSlowStillServeAReadAndSpareTheMembers` and `TestAShortLastPieceDoesNotVouchForAReadersNarrowLine` in `internal/protocol/client/quorum`.

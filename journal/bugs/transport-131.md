@@ -10,8 +10,10 @@ Status: open. One fix was built, and undone because it brought a worse bug, [tra
 
 **Fix.** None. We let a hold that had really kept up its speed be evicted after those whose speed was only presumed. That cured this bug: with a variant of the strangers' test, in which the reader begins a second before the attack, the read was refused in 4 runs of 6 before, and in none of 6 after. But strangers who moved their bytes then outranked every honest newcomer, for as long as they liked. This bug lasts a few seconds.
 
-**Cost.** None.
+Reads by datagram no longer depend on the pool. When it refuses, a reply of one flight, such as a piece, is sent from memory of its own and is not kept, so no caller can hold that (`TestAPieceIsServedThoughNoMemoryIsLeftToKeepItIn`). The bug remains for streams, and for longer replies.
+
+**Cost.** Up to 6 MiB more for strangers during a flood.
 
 **Test.** `TestAReaderIsNotShutOutByTheFirstMomentOfAFlood` and `TestAReaderThatHasShownItsSpeedOutlastsAFlood` in `internal/flow`, marked as expected to fail.
 
-**Meanwhile.** As a flood from hundreds of addresses begins, a member may tell an honest reader that it is busy; nothing is lost, and the client asks again or asks another member.
+**Meanwhile.** As a flood from hundreds of addresses begins, a member may tell an honest reader that has no UDP, or asks for over 110 KB at once, that it is busy; nothing is lost, and the client asks again or asks another member.

@@ -10,8 +10,10 @@ Status: open. The fix that was tried for [transport-131](transport-131.md) reach
 
 **Fix.** None. No ranking can tell such a reader from the crowd, and to forgive it the mark would forgive them all. A greater advantage for shown speed would help the very slow reader, but would let a cheaper attack outrank every honest newcomer (calculated).
 
-**Cost.** None.
+Reads by datagram no longer depend on the pool. When it refuses, a reply of one flight, such as a piece, is sent from memory of its own and is not kept, so no caller can hold that (`TestAPieceIsServedThoughNoMemoryIsLeftToKeepItIn`). The bug remains for streams, and for longer replies.
+
+**Cost.** Up to 6 MiB more for strangers during a flood.
 
 **Test.** `TestAReaderThatBeginsWithAFloodIsNotShutOut` in `internal/flow`, marked as expected to fail.
 
-**Meanwhile.** In the first seconds of a flood from hundreds of addresses, a member may tell an honest reader that it is busy; nothing is lost, and the client asks again or asks another member.
+**Meanwhile.** In the first seconds of a flood from hundreds of addresses, a member may tell an honest reader that has no UDP, or asks for over 110 KB at once, that it is busy; nothing is lost, and the client asks again or asks another member.

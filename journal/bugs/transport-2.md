@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestALiarCannotStopReadsByNamingItsFellowsAsCaches` in `internal/protocol/quorum`. An independent review has seen it fail with both halves of the fix taken out.
+**Test.** `TestALiarCannotStopReadsByNamingItsFellowsAsCaches` in `internal/protocol/client/quorum`. An independent review has seen it fail with both halves of the fix taken out.

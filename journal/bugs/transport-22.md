@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAnOfferIsNoForgeryToAPeerThatIsBehindOnTheStewards` in `internal/protocol/repair`.
+**Test.** `TestAnOfferIsNoForgeryToAPeerThatIsBehindOnTheStewards` in `internal/protocol/peer/repair`.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester who tried to break the fix of [outside-151](outside-151.md), on the real programs.
+**Found by.** An attempt to break the fix of [outside-151](outside-151.md), on the real programs.
 
 **How it showed.** Seven peers listened on both families, and three of them were at homes with NAT for IPv4 and an open IPv6 address. After the homes were restarted, all three logged that others could reach them directly, over IPv6. A client with only IPv4 reached four members, so its writes and strict reads were refused, in four networks of four. No answer was wrong, but P64 was broken.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A peer that listens on IPv6 may hold a second connection to each node that it asks, until one of the two is idle, or for as long as that node is its relay. If an IPv4 address does not answer, the probe takes up to five seconds longer, and is about IPv6. [transport-210](transport-210.md) stays open.
 
-**Test.** `TestAPeerThatWasCalledOverIPv6FirstIsReachedOverBothFamilies` and `TestAPeerThatIsPublicOnIPv6SurveysAgainOnceItCanOverIPv4` in `internal/transport/p2p`. The tester's case was run again on the real programs, with seeds by IPv6, by IPv4 and with none, and with three and five homes. Every home took relays, and the client with only IPv4 reached all seven members, before and after the restart.
+**Test.** `TestAPeerThatWasCalledOverIPv6FirstIsReachedOverBothFamilies` and `TestAPeerThatIsPublicOnIPv6SurveysAgainOnceItCanOverIPv4` in `internal/transport/p2p`. The trial's case was run again on the real programs, with seeds by IPv6, by IPv4 and with none, and with three and five homes. Every home took relays, and the client with only IPv4 reached all seven members, before and after the restart.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A call of repair that really moves at under 2 KB a second fails, and is made again later.
 
-**Test.** `TestOneMembersTrickleDoesNotStopAuditsOfTheOthers` in `e2e`, and `TestAMemberThatTricklesHoldsUpNoRoundOfRepairForLong` in `internal/protocol/repair`.
+**Test.** `TestOneMembersTrickleDoesNotStopAuditsOfTheOthers` in `e2e`, and `TestAMemberThatTricklesHoldsUpNoRoundOfRepairForLong` in `internal/protocol/peer/repair`.

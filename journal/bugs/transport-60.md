@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A reader that has met two liars may be sent that piece twice.
 
-**Test.** `TestAPieceThatTwoCachesHaveSpoiledIsAskedOfTwoAtATime` in `internal/protocol/fetch`.
+**Test.** `TestAPieceThatTwoCachesHaveSpoiledIsAskedOfTwoAtATime` in `internal/protocol/common/gather`.

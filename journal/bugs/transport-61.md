@@ -10,6 +10,8 @@ Status: open. We tried two changes to the pacer, and kept neither.
 
 **Fix.** None. When the pacer goes by the lesser of two delays, a line with no loss has a queue of over 50 ms. When it only passes over one sudden delay, two runs of `home` gained about a fifth after the load and nothing under it, and parts took up to twice as long, which is a queue that the household would feel. A fix needs the transport to tell the pacer which parts lost a packet or waited at their source.
 
+[Parities](../one-line.md#loss) now mend all but about one part in 500, so the marked test models a worse line than `home` has. In two runs since then, repair ended after 106 and 116 s, where 120 are allowed. That is too close to call the bug fixed.
+
 When such a run fails, the lab now waits for one more `settle`, and says whether repair ended then. Only that failure is let pass in `home`. A repair that is stuck still fails.
 
 **Cost.** A failed run whose load goes on until repair has ended takes up to one `settle` longer.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If all the sources of a piece stay busy, a round ends about five seconds later, and asks each of them again every 0.4 s until then.
 
-**Test.** `TestAReaderFinishesTheRevisionThatItHasMostOfThoughItsCohortIsBusy` in `internal/protocol/quorum`, and `TestASourceThatIsAlwaysBusyHoldsUpAFetchThatInsistsOnlyIfThereIsNoOther` in `internal/protocol/fetch`.
+**Test.** `TestAReaderFinishesTheRevisionThatItHasMostOfThoughItsCohortIsBusy` in `internal/protocol/client/quorum`, and `TestASourceThatIsAlwaysBusyHoldsUpAFetchThatInsistsOnlyIfThereIsNoOther` in `internal/protocol/common/gather`.

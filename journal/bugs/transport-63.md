@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a reader may be sent each piece once more, if its other caches were only slow.
 
-**Test.** `TestAReaderWhoseCachesAreAllDeadTurnsToTheMembersWhenTheFirstIsGivenUp` in `internal/protocol/fetch`, and the test above in `internal/peer/hot`.
+**Test.** `TestAReaderWhoseCachesAreAllDeadTurnsToTheMembersWhenTheFirstIsGivenUp` in `internal/protocol/common/gather`, and the test above in `internal/peer/hot`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** An honest member that is slow to refuse is given up after those ten seconds, even if it has refused fewer than twelve more times.
 
-**Test.** `TestTwoBusyLiarsHoldUpAFetchThatInsistsNoLongerThanAnother` and `TestALiarThatIsSlowToRefuseCannotStretchTheTimeThatAFetchInsists` in `internal/protocol/fetch`.
+**Test.** `TestTwoBusyLiarsHoldUpAFetchThatInsistsNoLongerThanAnother` and `TestALiarThatIsSlowToRefuseCannotStretchTheTimeThatAFetchInsists` in `internal/protocol/common/gather`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** That crowd sends 0.6% more requests. A new reader on a line of a few Mbit/s hedges its first read of a hot block sooner, within its budget: in a scripted fetch it sent 15 requests in place of 8, and finished no later.
 
-**Test.** `TestCachesThatWaitedForTheirPiecesDoNotPutOffTheHedgeOfAnother` in `internal/protocol/fetch` plays a traced read, and `TestEveryCrowdIsServedQuicklyThoughACacheWaitsForItsPiece` in `internal/peer/hot` plays thirty crowds. Since the fix, none of 2,500 such crowds has gone over. An independent review agrees that the second lost only its mark.
+**Test.** `TestCachesThatWaitedForTheirPiecesDoNotPutOffTheHedgeOfAnother` in `internal/protocol/common/gather` plays a traced read, and `TestEveryCrowdIsServedQuicklyThoughACacheWaitsForItsPiece` in `internal/peer/hot` plays thirty crowds. Since the fix, none of 2,500 such crowds has gone over. An independent review agrees that the second lost only its mark.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAHighSumDoesNotCrashA32BitPeer` in `internal/protocol/directory`, with `GOARCH=386`.
+**Test.** `TestAHighSumDoesNotCrashA32BitPeer` in `internal/protocol/common/directory`, with `GOARCH=386`.

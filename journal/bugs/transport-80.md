@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** An honest cache that is very slow is shunned for 30 s, and its piece may come twice. Until a first piece has come, a reader cannot tell such caches from a narrow line of its own, and only hedges. So six of them can still hold a block of one piece for nearly 4 s, and four for each of eight pieces, which is more than two members can name, for about 7 s.
 
-**Test.** `TestCachesThatTrickleTheirBytesHoldUpAFetchOnlyForAWhile` in `internal/protocol/fetch`. `TestAReadersOwnNarrowLineMakesItGiveUpNoCache` guards the other side.
+**Test.** `TestCachesThatTrickleTheirBytesHoldUpAFetchOnlyForAWhile` in `internal/protocol/common/gather`. `TestAReadersOwnNarrowLineMakesItGiveUpNoCache` guards the other side.

@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** Once the line is known to drop datagrams, a request that turns to a stream has its whole timeout. All six reads are now confirmed, in 6 to 9 s.
 
+A trial that takes the handshake alone for proof saves the other calls a round trip. It was written beside this fix and never run on a long line, so we kept the trial that sends a request.
+
 **Cost.** Such a request to a dead member can last up to half a timeout longer. Lines longer than 0.7 s were not tried, and a stream must still open within the request's timeout.
 
 **Test.** `TestACallHasItsWholeTimeoutOnceTheLineIsFoundToDropDatagrams` in `internal/transport`.

@@ -12,4 +12,4 @@ Status: fixed. It is what [outside-41](outside-41.md) had left.
 
 **Cost.** A handover that is not whole may hold a block's worth of memory for each old member between its attempts.
 
-**Test.** `TestAHandoverKeepsItsPiecesFromOneAttemptToTheNext` and `TestALiarCannotSpoilThePiecesThatAHandoverKeeps` in `internal/protocol/cohort`.
+**Test.** `TestAHandoverKeepsItsPiecesFromOneAttemptToTheNext` and `TestALiarCannotSpoilThePiecesThatAHandoverKeeps` in `internal/protocol/peer/cohort`.

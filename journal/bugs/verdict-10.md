@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** `ListPeers` has a new field, in version 4 of the protocol.
 
-**Test.** `TestStatusWorksOnceManyPeersHaveComeAndGone` in `internal/protocol/survey`, and `TestAPeerThatHasLeftIsNotListedAsLive` in `internal/steward`.
+**Test.** `TestStatusWorksOnceManyPeersHaveComeAndGone` in `internal/protocol/client/survey`, and `TestAPeerThatHasLeftIsNotListedAsLive` in `internal/steward`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** While more than f members of a cohort are busy, a folder that really has lost a chunk there gets that error and no list.
 
-**Test.** `TestMembersThatAreBusyDoNotShowThatABlockIsLost` in `internal/protocol/survey`.
+**Test.** `TestMembersThatAreBusyDoNotShowThatABlockIsLost` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The details of some findings are longer, by at most f wordings of 200 bytes.
 
-**Test.** `TestSeveralLiarsCannotReplaceTheWordsOfALoneMember` in `internal/protocol/survey`.
+**Test.** `TestSeveralLiarsCannotReplaceTheWordsOfALoneMember` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member that stays too slow costs 31 s or more for each block that nobody else holds. A liar could cost about that already, as [verdict-61](verdict-61.md) says.
 
-**Test.** `TestAMemberThatWasOnceTooSlowIsAskedForWhatNobodyElseHolds` in `internal/protocol/survey`.
+**Test.** `TestAMemberThatWasOnceTooSlowIsAskedForWhatNobodyElseHolds` in `internal/protocol/client/survey`.

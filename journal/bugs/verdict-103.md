@@ -13,4 +13,4 @@ The file also stays in the JSON's `lost`, which means lost or out of reach, and 
 
 **Cost.** While a member is busy, each name that nobody else holds takes a second longer. One liar can have a real loss marked as unknown, and can double the wait that [verdict-61](verdict-61.md) allows it for a lost chunk.
 
-**Test.** `TestABlockIsNotLostBecauseItsOnlyHolderIsBusyOnce` and `TestAMemberThatStaysBusyLeavesALossUnknownAndCannotWithholdTheAnswer` in `internal/protocol/survey`, `TestWhereDoesNotCallAFileLostWhoseFateIsUnknown` in `internal/app/cli`, and `TestALossAboutWhichAMemberIsNotHeardIsUnknownAndStillListed` in `archive`.
+**Test.** `TestABlockIsNotLostBecauseItsOnlyHolderIsBusyOnce` and `TestAMemberThatStaysBusyLeavesALossUnknownAndCannotWithholdTheAnswer` in `internal/protocol/client/survey`, `TestWhereDoesNotCallAFileLostWhoseFateIsUnknown` in `internal/app/cli`, and `TestALossAboutWhichAMemberIsNotHeardIsUnknownAndStillListed` in `archive`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One pass over the index after each start.
 
-**Test.** `TestAnUnanchoredAcceptanceIsReportedThoughThePowerFailsJustAfter` in `e2e`, and `TestForksAndUnanchoredProofsAreReportedAgainIfTheBookIsLost` in `internal/protocol/repair`.
+**Test.** `TestAnUnanchoredAcceptanceIsReportedThoughThePowerFailsJustAfter` in `e2e`, and `TestForksAndUnanchoredProofsAreReportedAgainIfTheBookIsLost` in `internal/protocol/peer/repair`.

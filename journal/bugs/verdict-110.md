@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The wait of verdict-102, for these blocks too.
 
-**Test.** `TestAnOlderCopyDoesNotKeepAMemberThatWasTooSlowFromBeingAsked` in `internal/protocol/survey`.
+**Test.** `TestAnOlderCopyDoesNotKeepAMemberThatWasTooSlowFromBeingAsked` in `internal/protocol/client/survey`.

@@ -13,4 +13,4 @@ An earlier try added f other members' wordings to every finding. It helped again
 
 **Cost.** The JSON has the new fields `cases` and `unlisted`, and a detail can have about 2.5 kB. The finding's own `block` and `revision` are still those of one case, which can be a liar's: nothing tells a lone honest member from a lone liar. A survey keeps 65,536 cases of members for each kind. It takes over 250 lying members to fill that, four times as many as can fill the list of findings itself, and a finding then says how many reports it has left out.
 
-**Test.** `TestLiarsOfSeveralCohortsCannotReplaceTheWordsOfALoneMember`, `TestHundredsOfLiarsCannotTakeAMembersCaseFromAFinding`, `TestOneLiarCannotMoveTheWordsOfOtherMembersToAnotherBlock` and `TestAFindingSaysHowManyCasesItHasNoRoomFor` in `internal/protocol/survey`.
+**Test.** `TestLiarsOfSeveralCohortsCannotReplaceTheWordsOfALoneMember`, `TestHundredsOfLiarsCannotTakeAMembersCaseFromAFinding`, `TestOneLiarCannotMoveTheWordsOfOtherMembersToAnotherBlock` and `TestAFindingSaysHowManyCasesItHasNoRoomFor` in `internal/protocol/client/survey`.

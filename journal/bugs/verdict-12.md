@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. Until its next heartbeat such a peer cannot know, and still uses up one of f.
 
-**Test.** `TestARunningPeerWhoseStoreHasGoneBackStopsVoting` and `TestARunningPeerFindsOutThatItHasSinceHadAnotherStore` in `internal/protocol/membership`.
+**Test.** `TestARunningPeerWhoseStoreHasGoneBackStopsVoting` and `TestARunningPeerFindsOutThatItHasSinceHadAnotherStore` in `internal/protocol/peer/membership`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If more than f members of a cohort are gone for good, the text calls a real loss there unknown until they are replaced. A file is still called lost if its only holders, at most f of them, never answer during the search. That is a limit of the design and no bug: the asker cannot tell such a member from one that is gone for good, and the list is of what is lost or out of reach. But a member that only misses its first query was treated in the same way, and that was a bug, [verdict-141](verdict-141.md).
 
-**Test.** `TestAFewDenialsMakeABlockNeitherAbsentNorKnownToBeLost` in `internal/protocol/survey`.
+**Test.** `TestAFewDenialsMakeABlockNeitherAbsentNorKnownToBeLost` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The text calls a real loss unknown while more than f members have no proof of the chunk and do not vouch for it, as when they have no lease or know that they have lost its proof.
 
-**Test.** `TestMembersThatAreTakingOverDoNotShowThatAChunkIsLost` in `internal/protocol/survey`.
+**Test.** `TestMembersThatAreTakingOverDoNotShowThatAChunkIsLost` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The waits of verdict-102 and verdict-103, for these blocks too.
 
-**Test.** `TestAnOlderCopyDoesNotKeepADoubtedHolderFromBeingAskedAgain` in `internal/protocol/survey`.
+**Test.** `TestAnOlderCopyDoesNotKeepADoubtedHolderFromBeingAskedAgain` in `internal/protocol/client/survey`.

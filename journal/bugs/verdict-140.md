@@ -12,4 +12,4 @@ Status: fixed. It is the part of [verdict-130](verdict-130.md) that its fix miss
 
 **Cost.** A real loss reads as unknown until the handover has ended.
 
-**Test.** `TestOlderProofsOfMembersThatAreTakingOverDoNotShowALoss` in `internal/protocol/survey`.
+**Test.** `TestOlderProofsOfMembersThatAreTakingOverDoNotShowALoss` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed. [verdict-120](verdict-120.md) took it for part of a limit of the 
 
 **Cost.** While a search meets lost blocks, each dead member costs it one more wait of 3 s in each minute. The same holds for the unused names of a chunk that most members lack. With dead members in more than about twenty cohorts these waits fill the minute, so most such queries wait: in simulated time, 1,000 of them in a row took 40 minutes instead of 6 over 100 cohorts with two dead members each. A holder that has been back for less than a minute may still be missed.
 
-**Test.** `TestAMemberThatMissedItsFirstQueryIsAskedForWhatNobodyElseHolds` in `internal/protocol/survey`.
+**Test.** `TestAMemberThatMissedItsFirstQueryIsAskedForWhatNobodyElseHolds` in `internal/protocol/client/survey`.

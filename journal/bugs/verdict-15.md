@@ -13,4 +13,4 @@ That left a finding with one reporter open to it, which is [verdict-94](verdict-
 
 **Cost.** None.
 
-**Test.** `TestAPeerCannotPutItsWordsInTheMouthsOfSevenMembersAndTheLedger` and `TestAPeerCannotResolveAFindingThatOthersHaveFiled` in `internal/protocol/survey`.
+**Test.** `TestAPeerCannotPutItsWordsInTheMouthsOfSevenMembersAndTheLedger` and `TestAPeerCannotResolveAFindingThatOthersHaveFiled` in `internal/protocol/client/survey`.

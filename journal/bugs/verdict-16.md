@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneSlowStewardCannotHoldUpStatus` and `TestStewardsThatAreDownAreNotBlamedOnTheCallersLine` in `internal/protocol/survey`, and `TestABlockWithAGapIsNotShownAsGood` in `internal/app/dashboard`.
+**Test.** `TestOneSlowStewardCannotHoldUpStatus` and `TestStewardsThatAreDownAreNotBlamedOnTheCallersLine` in `internal/protocol/client/survey`, and `TestABlockWithAGapIsNotShownAsGood` in `internal/app/dashboard`.

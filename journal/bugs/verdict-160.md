@@ -2,7 +2,7 @@
 
 Status: fixed, and amended by [verdict-161](verdict-161.md).
 
-**Found by.** The tester of the operator's tools, on the real programs.
+**Found by.** The trial of the operator's tools, on the real programs.
 
 **How it showed.** One block rotted at every member, and then 1,200 other revisions did. Their owner wrote those again and pruned them. `findings` then had no open loss, and the verdict was `degraded`, though the first block could not be read and nobody had acknowledged that. It broke P76 and P79.
 
@@ -12,4 +12,4 @@ Status: fixed, and amended by [verdict-161](verdict-161.md).
 
 **Cost.** After more than 1,024 losses were open at once, the verdict stays `damaged` until the stewards vote, even if all of them end. `findings` does not name those that made way until their members restart or are replaced, and `revisions_lost` counts them as one. The ledger's rules stay at version 4, as for [stewards-90](stewards-90.md).
 
-**Test.** `TestALossThatIsPushedOutStillCountsUntilItIsAcknowledged` and `TestALossThatHasEndedMakesWayBeforeAnOpenOneOfAnotherCohort` in `internal/protocol/ledger`.
+**Test.** `TestALossThatIsPushedOutStillCountsUntilItIsAcknowledged` and `TestALossThatHasEndedMakesWayBeforeAnOpenOneOfAnotherCohort` in `internal/protocol/steward/ledger`.

@@ -2,7 +2,7 @@
 
 Status: fixed. It came with the fix of [verdict-160](verdict-160.md).
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** The stewards had acknowledged one loss. Then 1,104 revisions were lost in another cohort, and they acknowledged those. The verdict stayed `damaged` over the first, and `acknowledge` said that no loss was waiting.
 
@@ -12,4 +12,4 @@ Status: fixed. It came with the fix of [verdict-160](verdict-160.md).
 
 **Cost.** None.
 
-**Test.** `TestAnAcknowledgedLossDoesNotMakeWayForThoseOfAnotherCohort` in `internal/protocol/ledger`.
+**Test.** `TestAnAcknowledgedLossDoesNotMakeWayForThoseOfAnotherCohort` in `internal/protocol/steward/ledger`.

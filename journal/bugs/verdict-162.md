@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** The developer who fixed [verdict-161](verdict-161.md), by reading. Tests of the ledger and of the survey then showed it; it was not run on the real programs.
+**Found by.** The work on [verdict-161](verdict-161.md), by reading. Tests of the ledger and of the survey then showed it; it was not run on the real programs.
 
 **How it showed.** The ledger no longer named a loss, and all seven members still had it in their books, as they do when over 1,024 losses are spread over many cohorts. The survey counted it as lost although the stewards had acknowledged every loss, so the verdict would have stayed `damaged`.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A loss that members saw before that date, and have yet to file, reads as acknowledged until they have. Members whose clocks are ahead can keep the verdict `damaged`.
 
-**Test.** `TestAnAcknowledgementCoversTheLossesThatHaveMadeWayAndNoLaterOne` in `internal/protocol/survey`, and `TestAnAcknowledgedLossThatMakesWayStaysAcknowledged` in `internal/protocol/ledger`.
+**Test.** `TestAnAcknowledgementCoversTheLossesThatHaveMadeWayAndNoLaterOne` in `internal/protocol/client/survey`, and `TestAnAcknowledgedLossThatMakesWayStaysAcknowledged` in `internal/protocol/steward/ledger`.

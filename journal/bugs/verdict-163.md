@@ -2,7 +2,7 @@
 
 Status: fixed. It is the part of [verdict-162](verdict-162.md) that its fix missed.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** In eight cohorts 1,100 blocks were lost, and the stewards acknowledged them. The verdict stayed `damaged` over a few dozen, and `acknowledge` said that none was waiting.
 
@@ -12,4 +12,4 @@ Status: fixed. It is the part of [verdict-162](verdict-162.md) that its fix miss
 
 **Cost.** None. Members that restart still file all their losses again, so beyond 1,024 that can call for another vote, as [repair-16](repair-16.md) says.
 
-**Test.** `TestAnAcknowledgementCoversTheLossesThatHaveMadeWayAndNoLaterOne` in `internal/protocol/survey`.
+**Test.** `TestAnAcknowledgementCoversTheLossesThatHaveMadeWayAndNoLaterOne` in `internal/protocol/client/survey`.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of folders, on the real programs.
+**Found by.** A trial of folders, on the real programs.
 
 **How it showed.** All seven members of a cohort left, each with a limit on its bandwidth. `where` called 17 of 300 files lost and none unknown, and those that were tried could be restored at once.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A real loss reads as unknown until the members report it. With the public timers that takes 15 minutes, or an hour if somebody pleads that it is busy. Members report no revision that was never saved, so a lost chunk that also has such a revision under one of its names stays unknown. A search that meets a chunk with no holder fetches each member's findings once.
 
-**Test.** `TestAChunkThatMembersAreStillFetchingIsUnknownUntilTheyReportItsLoss` in `internal/protocol/survey`, and `TestOneBusyMemberCannotKeepAReportedLossUnknown` in `archive`. The last case of `TestAMemberThatStaysBusyLeavesALossUnknownAndCannotWithholdTheAnswer` expected a sure loss from six members that had only the proof and reported nothing, which is this bug. They now vouch that they have nothing, so it still shows that one dead member does not make a loss unknown.
+**Test.** `TestAChunkThatMembersAreStillFetchingIsUnknownUntilTheyReportItsLoss` in `internal/protocol/client/survey`, and `TestOneBusyMemberCannotKeepAReportedLossUnknown` in `archive`. The last case of `TestAMemberThatStaysBusyLeavesALossUnknownAndCannotWithholdTheAnswer` expected a sure loss from six members that had only the proof and reported nothing, which is this bug. They now vouch that they have nothing, so it still shows that one dead member does not make a loss unknown.

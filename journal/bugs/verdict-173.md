@@ -2,7 +2,7 @@
 
 Status: fixed. It is what [verdict-172](verdict-172.md) had left.
 
-**Found by.** The tester who attacked that fix, on the real programs.
+**Found by.** An attack on that fix, on the real programs.
 
 **How it showed.** A seed had a host name, and one `reseed` was given the same peer by its address. The name was gone from the file.
 

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The reply to `AskLedger` has a new field, in version 4 of the protocol.
 
-**Test.** `TestVerdictNamesWhatIsWrong` in `internal/protocol/survey`, and `TestAStewardSaysHowManyLivePeersItDoesNotHear` in `internal/steward`.
+**Test.** `TestVerdictNamesWhatIsWrong` in `internal/protocol/client/survey`, and `TestAStewardSaysHowManyLivePeersItDoesNotHear` in `internal/steward`.

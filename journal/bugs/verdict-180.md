@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A tester of the core, on the real programs.
+**Found by.** A trial of the core, on the real programs.
 
 **How it showed.** The only good copies of 400 blocks were on a member that was off, and the stewards acknowledged their loss. The member returned and all were repaired, but `findings` went on listing 144 as lost. One of those then rotted at every member, and the verdict was only `degraded`.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** That reply stays as long after a vote as it was before, which is 1,024 findings at most.
 
-**Test.** `TestAnAcknowledgedLossThatEndsDoesNotHideTheNext` in `internal/protocol/ledger`.
+**Test.** `TestAnAcknowledgedLossThatEndsDoesNotHideTheNext` in `internal/protocol/steward/ledger`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneOfTwoStewardsCannotSendTheSurveyToWrongAddresses` in `internal/protocol/survey`.
+**Test.** `TestOneOfTwoStewardsCannotSendTheSurveyToWrongAddresses` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The reply to `AskStatus` has new fields, in version 4 of the protocol. The damage lasts until the proof comes back, is pruned or is acknowledged (see verdict-26).
 
-**Test.** `TestANetworkWhoseMembersHaveAllLostAProofIsNotOK` in `e2e`, and `TestVerdictNamesWhatIsWrong` in `internal/protocol/survey`.
+**Test.** `TestANetworkWhoseMembersHaveAllLostAProofIsNotOK` in `e2e`, and `TestVerdictNamesWhatIsWrong` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneStewardCannotFillASurveysMemory` in `internal/protocol/survey`.
+**Test.** `TestOneStewardCannotFillASurveysMemory` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestWherePassesOnNoBytesThatItHasNotChecked` in `internal/protocol/survey`.
+**Test.** `TestWherePassesOnNoBytesThatItHasNotChecked` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestWhereSaysThatARevisionIsATombstone` in `internal/protocol/survey`.
+**Test.** `TestWhereSaysThatARevisionIsATombstone` in `internal/protocol/client/survey`.

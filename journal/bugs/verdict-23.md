@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A heartbeat is 64 bytes longer, in version 4 of the protocol, and a peer signs once for each heartbeat in which its store has grown.
 
-**Test.** `TestOneStewardThatShowsThePeersOwnSignatureGivesABackupAway` in `internal/protocol/membership`.
+**Test.** `TestOneStewardThatShowsThePeersOwnSignatureGivesABackupAway` in `internal/protocol/peer/membership`.

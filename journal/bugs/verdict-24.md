@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A survey of a busy network can take half a second longer.
 
-**Test.** `TestAProofThatComesWithoutItsBytesDoesNotMakeAMemberWhole` in `internal/protocol/survey`.
+**Test.** `TestAProofThatComesWithoutItsBytesDoesNotMakeAMemberWhole` in `internal/protocol/client/survey`.

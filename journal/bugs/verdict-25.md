@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a survey downloads the directory, which is about 4 MB at 40,000 peers. The dashboard, which only samples a large network, takes the directory only when it meets a cohort that nobody shows, and gives it a second and a half.
 
-**Test.** `TestAWhollyDeadCohortIsDamageWithTheStewardsDown`, `TestTheDashboardSeesAWhollyDeadCohortWithTheStewardsDown` and `TestTwoHundredDeadAmongFortyThousandAreDamageWithTheStewardsDown` in `internal/protocol/survey`; `TestADeadCohortIsDamageToANewReaderWithTheStewardsDown` in `e2e`.
+**Test.** `TestAWhollyDeadCohortIsDamageWithTheStewardsDown`, `TestTheDashboardSeesAWhollyDeadCohortWithTheStewardsDown` and `TestTwoHundredDeadAmongFortyThousandAreDamageWithTheStewardsDown` in `internal/protocol/client/survey`; `TestADeadCohortIsDamageToANewReaderWithTheStewardsDown` in `e2e`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAProofThatNobodyGivesBackIsReportedAsALoss` in `internal/protocol/repair`, `TestAnAcknowledgementCoversALostProof` in `internal/protocol/survey`, and `TestALostProofIsDamageAfterItsMembersHaveGone` in `e2e`.
+**Test.** `TestAProofThatNobodyGivesBackIsReportedAsALoss` in `internal/protocol/peer/repair`, `TestAnAcknowledgementCoversALostProof` in `internal/protocol/client/survey`, and `TestALostProofIsDamageAfterItsMembersHaveGone` in `e2e`.

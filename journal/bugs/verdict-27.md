@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Once a network has a write-off, every peer that has ever lost a store leaves with exit code 1. It still hands everything over, and stops.
 
-**Test.** `TestAPeerThatOnceLostItsStoreCanLeaveANetworkThatLacksNothing` in `e2e`, and `TestOnlyANetworkThatCanMissNoLastCopyLacksNothing` in `internal/protocol/survey`.
+**Test.** `TestAPeerThatOnceLostItsStoreCanLeaveANetworkThatLacksNothing` in `e2e`, and `TestOnlyANetworkThatCanMissNoLastCopyLacksNothing` in `internal/protocol/client/survey`.

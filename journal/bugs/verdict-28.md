@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more round trip in that case.
 
-**Test.** `TestAnOldRouteIsNotTakenForADeadCohort` in `internal/protocol/survey`.
+**Test.** `TestAnOldRouteIsNotTakenForADeadCohort` in `internal/protocol/client/survey`.

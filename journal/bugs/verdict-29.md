@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestDamageBehindAnOldRouteIsNeitherHiddenNorMadeUp` in `internal/protocol/survey`.
+**Test.** `TestDamageBehindAnOldRouteIsNeitherHiddenNorMadeUp` in `internal/protocol/client/survey`.

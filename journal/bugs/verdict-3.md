@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Up to 256 questions are out at once while peers are silent.
 
-**Test.** `TestStatusSaysDamagedWhenTwoHundredPeersHaveDied` and `TestStatusHearsEveryPeerOfALargeNetwork` in `client`; `TestTheVerdictIsTrueOfFortyThousandPeers` and `TestAGlanceHasTimeToFindAllItsPeersSilent` in `internal/protocol/survey`.
+**Test.** `TestStatusSaysDamagedWhenTwoHundredPeersHaveDied` and `TestStatusHearsEveryPeerOfALargeNetwork` in `client`; `TestTheVerdictIsTrueOfFortyThousandPeers` and `TestAGlanceHasTimeToFindAllItsPeersSilent` in `internal/protocol/client/survey`.

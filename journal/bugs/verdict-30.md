@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** With the stewards down, a full survey of a large network always fetches the directory.
 
-**Test.** `TestAFullSurveySeesADeadCohortBehindAnOldRoute` in `internal/protocol/survey`.
+**Test.** `TestAFullSurveySeesADeadCohortBehindAnOldRoute` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The verdict lags behind three or more members that serve again, by about a quarter of an hour with the public timings (calculated). At first one accused member was enough, and `TestTwoLiarsStopNoKindOfRequest` then found the verdict `degraded` minutes after both liars had been pardoned. So one or two withholders count only once they are evicted.
 
-**Test.** `TestAMemberThatIsKnownToServeNothingIsNotTakenAtItsWord` in `internal/protocol/survey`, and `TestAnOmissionStaysOpenUntilTheMemberServesAgain` in `internal/protocol/repair`.
+**Test.** `TestAMemberThatIsKnownToServeNothingIsNotTakenAtItsWord` in `internal/protocol/client/survey`, and `TestAnOmissionStaysOpenUntilTheMemberServesAgain` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A slow peer can still make `status` take about 40 s longer.
 
-**Test.** `TestOneSlowPeerCannotKeepTheDashboardFromSayingDamaged`, `TestOneSlowPeerCannotHideEveryFindingFromTheDashboard`, `TestSlowPeersCannotMakeAHealthyNetworkDamaged` and `TestASlowPeerWithoutASeatChangesNoVerdict` in `internal/protocol/survey`.
+**Test.** `TestOneSlowPeerCannotKeepTheDashboardFromSayingDamaged`, `TestOneSlowPeerCannotHideEveryFindingFromTheDashboard`, `TestSlowPeersCannotMakeAHealthyNetworkDamaged` and `TestASlowPeerWithoutASeatChangesNoVerdict` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If a cohort has been replaced and its new members have all died, a glance may say that its state is unknown, as it does beyond its walk. A full survey then fetches the directory, and says `damaged`.
 
-**Test.** `TestAWalkThatGetsNoAnswerDoesNotPassOffAnOldRouteAsPresent` and `TestAFullSurveyWithNoSeedsSeesADeadFirstCohortBehindAnOldRoute` in `internal/protocol/survey`. `TestAFullSurveySeesADeadCohortBehindAnOldRoute` now shares its body with the second, and an independent review agrees that it runs and asserts just what it did.
+**Test.** `TestAWalkThatGetsNoAnswerDoesNotPassOffAnOldRouteAsPresent` and `TestAFullSurveyWithNoSeedsSeesADeadFirstCohortBehindAnOldRoute` in `internal/protocol/client/survey`. `TestAFullSurveySeesADeadCohortBehindAnOldRoute` now shares its body with the second, and an independent review agrees that it runs and asserts just what it did.

@@ -1,6 +1,6 @@
 # verdict-478: `where` counts a liar that borrows its sample as a copy
 
-Status: open. Listed as `K15`.
+Status: a limit of [the threat model](../../docs/design.md#threat-model). Listed as `K15`.
 
 **Found by.** It was admitted before, and had no test.
 
@@ -17,4 +17,4 @@ An independent review found that this holds. This entry also had a holder that w
 
 **Cost.** None.
 
-**Test.** `TestABorrowedSampleDoesNotCountAsACopy` in `internal/protocol/survey`.
+**Test.** `TestABorrowedSampleDoesNotCountAsACopy` in `internal/protocol/client/survey`.

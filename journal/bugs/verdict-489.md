@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One small question to each member for each such allegation, of which a peer can file 32.
 
-**Test.** `TestAnAllegationEndsWhenEnoughMembersHoldTheRevision` in `internal/protocol/survey`. It replaces a marked test of the ledger, which asked for one particular fix: that members be reminded of the allegation.
+**Test.** `TestAnAllegationEndsWhenEnoughMembersHoldTheRevision` in `internal/protocol/client/survey`. It replaces a marked test of the ledger, which asked for one particular fix: that members be reminded of the allegation.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Two more questions to each of those peers when a roll call stalls. A `--timeout` under 250 ms and a round trip still hears no peer.
 
-**Test.** `TestSilentStewardsLeaveTimeToAskThePeers` in `internal/protocol/survey`.
+**Test.** `TestSilentStewardsLeaveTimeToAskThePeers` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestNoLossIsLeftOpenOnceEveryRevisionIsBack` in `internal/protocol/repair`, and `TestANetworkIsNotDamagedOnceEveryLostRevisionIsBack` in `e2e`.
+**Test.** `TestNoLossIsLeftOpenOnceEveryRevisionIsBack` in `internal/protocol/peer/repair`, and `TestANetworkIsNotDamagedOnceEveryLostRevisionIsBack` in `e2e`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None. A clash that was filed before the newer revision came back stays in the ledger.
 
-**Test.** `TestAHistoryThatEndsInWhatWasPutBackIsNoClashInAnyOrder` in `internal/protocol/repair`.
+**Test.** `TestAHistoryThatEndsInWhatWasPutBackIsNoClashInAnyOrder` in `internal/protocol/peer/repair`.

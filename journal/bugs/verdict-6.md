@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Without the stewards, `status` looks for cohorts for up to 30 s, one after another, so its figures cover only a part of a large network.
 
-**Test.** `TestFiveSilentMembersAreDamageWithTheStewardsDownToo` and `TestPeersWithoutASeatCannotInventDamageWhileTheStewardsAreDown` in `internal/protocol/survey`.
+**Test.** `TestFiveSilentMembersAreDamageWithTheStewardsDownToo` and `TestPeersWithoutASeatCannotInventDamageWhileTheStewardsAreDown` in `internal/protocol/client/survey`.

@@ -14,4 +14,4 @@ A review found that one former member could undo that, by saying that it still h
 
 **Cost.** With such a member, a chunk that is really lost takes two timeouts under each of its names.
 
-**Test.** `TestAMemberThatUsesUpEachTimeoutCannotMakeAFileLost` in `archive`, and `TestOneSlowMemberCannotKeepWhereAtAFormerCohort` and `TestAFormerHolderCannotKeepWhereAtAFormerCohort` in `internal/protocol/survey`.
+**Test.** `TestAMemberThatUsesUpEachTimeoutCannotMakeAFileLost` in `archive`, and `TestOneSlowMemberCannotKeepWhereAtAFormerCohort` and `TestAFormerHolderCannotKeepWhereAtAFormerCohort` in `internal/protocol/client/survey`.

@@ -29,6 +29,6 @@ The most promising is to get lists by an ordinary read, and check their holders 
 
 **Cost.** None.
 
-**Test.** `TestOneMemberCannotHoldUpWhereAgainForEachBlock` in `internal/protocol/survey` is marked.
+**Test.** `TestOneMemberCannotHoldUpWhereAgainForEachBlock` in `internal/protocol/client/survey` is marked.
 
 **Meanwhile.** A member that answers slowly on purpose can make `where` take about 40 s, and two such members about two minutes, for one block, for each large file of a folder, and for each chunk that only one or two members hold or claim to hold, which can add up to hours; `--timeout 5s` cuts that to about 5 s, but it can then fail, and on a slow line it also leaves out honest members.

@@ -12,4 +12,4 @@ Status: fixed. It came with the fix of [verdict-492](verdict-492.md), and is in 
 
 **Cost.** None. As in `df229703`, a silent steward can still use up so short a limit, and the other peers are then not heard.
 
-**Test.** `TestFindingsSaysWhenAFewKnownPeersStandInForAll` in `internal/protocol/survey`.
+**Test.** `TestFindingsSaysWhenAFewKnownPeersStandInForAll` in `internal/protocol/client/survey`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAVerdictIsNotOKIfTheLedgersFindingsCouldNotBeRead` and `TestAListOfFindingsThatNeverComesIsNotTakenForEmpty` in `internal/protocol/survey`.
+**Test.** `TestAVerdictIsNotOKIfTheLedgersFindingsCouldNotBeRead` and `TestAListOfFindingsThatNeverComesIsNotTakenForEmpty` in `internal/protocol/client/survey`.

@@ -13,4 +13,4 @@ That left out a chunk with one or two slow holders, which is [verdict-90](verdic
 
 **Cost.** With a timeout under the 3 s after which a member is called silent, a folder that has a chunk with no holder and more than f silent members gets that error and no list.
 
-**Test.** `TestAFileIsNotCalledLostBecauseTheTimeRanOut` in `archive`, and `TestWhereIsCutShortOnlyIfTheTimeRunsOutOnMoreThanTheLiars` in `internal/protocol/survey`.
+**Test.** `TestAFileIsNotCalledLostBecauseTheTimeRanOut` in `archive`, and `TestWhereIsCutShortOnlyIfTheTimeRunsOutOnMoreThanTheLiars` in `internal/protocol/client/survey`.

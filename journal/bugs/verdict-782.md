@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** About 3 s more if a file is unknown and a member is dead. A member that comes back, or a liar, can double the time of a search in which some chunk was not found.
 
-**Test.** `TestAHolderThatIsBackByTheEndOfASearchIsFound` in `archive`, and `TestALastQuestionFindsAHolderThatHasJustComeBack` in `internal/protocol/survey`.
+**Test.** `TestAHolderThatIsBackByTheEndOfASearchIsFound` in `archive`, and `TestALastQuestionFindsAHolderThatHasJustComeBack` in `internal/protocol/client/survey`.

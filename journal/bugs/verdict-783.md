@@ -14,4 +14,4 @@ A peer resolves `corruption` of a copy once that is pruned or released. Until th
 
 **Cost.** One or two small questions to each member for each such loss.
 
-**Test.** `TestALossThatOnlyAFormerMemberReportsEndsWhenItIsMendedOrPruned` in `internal/protocol/survey`, and `TestCorruptionEndsWhenTheDamagedCopyIsPrunedOrReleased` in `internal/protocol/repair`.
+**Test.** `TestALossThatOnlyAFormerMemberReportsEndsWhenItIsMendedOrPruned` in `internal/protocol/client/survey`, and `TestCorruptionEndsWhenTheDamagedCopyIsPrunedOrReleased` in `internal/protocol/peer/repair`.

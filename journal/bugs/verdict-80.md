@@ -13,5 +13,5 @@ If `where` gives up on more than f members, because its time has run out, they a
 
 **Cost.** One more round trip and proof for a block of over 16 KiB. A member that dies between its proof and the end of its copy costs 25 s and not 3 s, which is less than [verdict-61](verdict-61.md) allows a liar.
 
-**Test.** `TestWhereWaitsOutThePausesOfCopiesThatShareASlowLine`, `TestWhereThatGivesUpOnTheMembersDoesNotSayThatNobodyHolds` and `TestAMemberThatShowsOnlyItsProofIsNoHolder` in `internal/protocol/survey`, `TestAPauseInOneCopyDoesNotEndWhere` in `client`, and `TestAPatientCallAsksOftenEnoughForItsLongReplyToBeKept` in `internal/transport/datagram`.
+**Test.** `TestWhereWaitsOutThePausesOfCopiesThatShareASlowLine`, `TestWhereThatGivesUpOnTheMembersDoesNotSayThatNobodyHolds` and `TestAMemberThatShowsOnlyItsProofIsNoHolder` in `internal/protocol/client/survey`, `TestAPauseInOneCopyDoesNotEndWhere` in `client`, and `TestAPatientCallAsksOftenEnoughForItsLongReplyToBeKept` in `internal/transport/datagram`.
 On shaped lines after the fix, `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo` passed 4 runs of 4, which is too few to rule out one failure in twelve, and `TestWhereOnSeveralSlowLinesSeesEveryCopy` passed 3 of 3, with eight askers each. One asker that was held to streams saw all seven copies in 4 runs of 4, and in 2 of 2 with some members on streams and the rest on datagrams.

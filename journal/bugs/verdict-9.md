@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneSlowMemberCannotHoldUpWhere` in `internal/protocol/survey`.
+**Test.** `TestOneSlowMemberCannotHoldUpWhere` in `internal/protocol/client/survey`.

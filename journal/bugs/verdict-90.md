@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** With `--timeout`, a member that is slow on purpose can turn the list of a folder that really has lost a chunk into that error. Without `--timeout` it cannot.
 
-**Test.** `TestWhereIsCutShortIfTheTimeRunsOutOnTheOnlyHolder` in `internal/protocol/survey`.
+**Test.** `TestWhereIsCutShortIfTheTimeRunsOutOnTheOnlyHolder` in `internal/protocol/client/survey`.

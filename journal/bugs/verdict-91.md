@@ -12,5 +12,5 @@ Status: fixed.
 
 **Cost.** Such chunks are checked more slowly on a fast line, and each takes one more round trip. A member that is slow on purpose can hold up each of them, as [verdict-61](verdict-61.md) says.
 
-**Test.** `TestCopiesThatCrowdOneAnotherOutDoNotMakeFilesLost` in `archive`, and `TestWhereCanLeaveItToItsCallerToAskAFewHoldersForTheirBytes` in `internal/protocol/survey`.
+**Test.** `TestCopiesThatCrowdOneAnotherOutDoNotMakeFilesLost` in `archive`, and `TestWhereCanLeaveItToItsCallerToAskAFewHoldersForTheirBytes` in `internal/protocol/client/survey`.
 On real processes the case above then listed nothing as lost in 4 runs of 4, one of them with UDP to one peer blocked.

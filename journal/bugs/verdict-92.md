@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestWhereKeepsAProofWhoseCopyDoesNotFollow` in `internal/protocol/survey`.
+**Test.** `TestWhereKeepsAProofWhoseCopyDoesNotFollow` in `internal/protocol/client/survey`.

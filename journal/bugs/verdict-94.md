@@ -13,4 +13,4 @@ A liar can still add to a count, which is the sum of what each reporter says tha
 
 **Cost.** The details of some findings are longer.
 
-**Test.** `TestAPeerCannotReplaceTheWordsOfALoneReporter` in `internal/protocol/survey`.
+**Test.** `TestAPeerCannotReplaceTheWordsOfALoneReporter` in `internal/protocol/client/survey`.

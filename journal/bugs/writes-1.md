@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A liar and a writer can raise a block's seq to 2⁶² for the rest of a term, which costs other writers a round trip.
 
-**Test.** `TestLiarsLowBidsCannotHideAnHonestMembersHighOne` in `internal/protocol/quorum`.
+**Test.** `TestLiarsLowBidsCannotHideAnHonestMembersHighOne` in `internal/protocol/client/quorum`.

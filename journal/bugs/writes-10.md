@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A store keeps one more note for each cohort.
 
-**Test.** `TestAWriterRevokedBeforeATermGetsNothingCarriedOutOfItWhenAGapHeals` and `TestAMemberOfAnIncompleteTermSpeaksForEarlierOnesOnlyOnceItIsWhole` in `internal/protocol/cohort`.
+**Test.** `TestAWriterRevokedBeforeATermGetsNothingCarriedOutOfItWhenAGapHeals` and `TestAMemberOfAnIncompleteTermSpeaksForEarlierOnesOnlyOnceItIsWhole` in `internal/protocol/peer/cohort`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more short request to such a member at each turn.
 
-**Test.** `TestAProvenWriteThatWaitsForATermHasTheMembersThatAreBehindHurry` in `internal/protocol/quorum`.
+**Test.** `TestAProvenWriteThatWaitsForATermHasTheMembersThatAreBehindHurry` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A member that is later than the grace period may be unable to vote until the next term, just as if those former members had left.
 
-**Test.** `TestALateMemberDoesNotTakeOverFromOneThatHasDroppedItsProposals` in `internal/protocol/cohort`.
+**Test.** `TestALateMemberDoesNotTakeOverFromOneThatHasDroppedItsProposals` in `internal/protocol/peer/cohort`.

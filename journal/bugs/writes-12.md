@@ -12,6 +12,6 @@ Status: open. The only way out that was found would let an owner and one liar pa
 
 **Cost.** None.
 
-**Test.** `TestASilentMemberCannotHoldUpAPruneBehindAWriteThatRanIntoTheQuota` in `internal/protocol/quorum`.
+**Test.** `TestASilentMemberCannotHoldUpAPruneBehindAWriteThatRanIntoTheQuota` in `internal/protocol/client/quorum`.
 
 **Meanwhile.** If `prune` of one block is refused while your quota is spent and a member is down, try again once that member is back or replaced, or prune other blocks first.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestLiarsCannotHoldUpAPruneWithEverNewWritesThatThereIsNoRoomFor` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotHoldUpAPruneWithEverNewWritesThatThereIsNoRoomFor` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAWriteTakesAFarMembersAnswerWheneverItComes` and `TestAWriteThrowsAwayNoAnswerOfAFarMember` in `internal/protocol/quorum`.
+**Test.** `TestAWriteTakesAFarMembersAnswerWheneverItComes` and `TestAWriteThrowsAwayNoAnswerOfAFarMember` in `internal/protocol/client/quorum`.

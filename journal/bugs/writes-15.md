@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A reservation and a promise each have a new field, in version 5 of the protocol. A write that loses a race after sending its proposal may wait a second for the other members. Its outcome is unknown if the term has changed meanwhile, or if its voters and the members who are silent or lying are more than f together.
 
-**Test.** `TestARivalsClaimToTheSameConditionDoesNotShowThatTheWriteFailed` in `internal/protocol/quorum`.
+**Test.** `TestARivalsClaimToTheSameConditionDoesNotShowThatTheWriteFailed` in `internal/protocol/client/quorum`.

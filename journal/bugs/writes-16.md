@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAWriteThatMeetsAReturningCopyIsNotCalledAConflictWhileItIsPending` in `internal/protocol/quorum`.
+**Test.** `TestAWriteThatMeetsAReturningCopyIsNotCalledAConflictWhileItIsPending` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a peer does not vote or confirm reads until it has caught up. After being cut off for over a lease in which the registry changed, a peer needs one more heartbeat.
 
-**Test.** `TestAPeerThatCannotFetchTheRegistryStopsVoting` in `internal/protocol/membership`, and `TestAMemberThatIsCutOffFromTheStewardsVouchesForNothingThatItTakesOver` in `internal/protocol/cohort`.
+**Test.** `TestAPeerThatCannotFetchTheRegistryStopsVoting` in `internal/protocol/peer/membership`, and `TestAMemberThatIsCutOffFromTheStewardsVouchesForNothingThatItTakesOver` in `internal/protocol/peer/cohort`.

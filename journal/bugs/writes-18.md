@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAHandoverDoesNotWaitForARegistryThatStewardsNoLongerClaim` in `internal/protocol/membership`.
+**Test.** `TestAHandoverDoesNotWaitForARegistryThatStewardsNoLongerClaim` in `internal/protocol/peer/membership`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A handover that has a doubt and a member that stalls may take three seconds longer.
 
-**Test.** `TestARestartDoesNotLetLiarsPutABlockInDoubt` in `internal/protocol/cohort`.
+**Test.** `TestARestartDoesNotLetLiarsPutABlockInDoubt` in `internal/protocol/peer/cohort`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a home must write the block without a condition once.
 
-**Test.** `TestAConditionIsNotJudgedByARevisionBelowTheFloor` in `internal/protocol/quorum`.
+**Test.** `TestAConditionIsNotJudgedByARevisionBelowTheFloor` in `internal/protocol/client/quorum`.

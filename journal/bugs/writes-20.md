@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAMemberThatWasReadyInOneHalfOfAMergeDoesNotSpeakForTheOther` in `internal/protocol/cohort`.
+**Test.** `TestAMemberThatWasReadyInOneHalfOfAMergeDoesNotSpeakForTheOther` in `internal/protocol/peer/cohort`.

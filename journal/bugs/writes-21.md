@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A block stays in doubt a little more often, if honest members have a revoked writer's unfinished writes of several terms for it.
 
-**Test.** `TestAMemberThatHasOnlyALaterProposalDoesNotSpeakForEarlierTerms` in `internal/protocol/cohort`. `TestNoHistoryFinishesAForgeryOrPassesOverAProvenProposal` in `internal/protocol/quorum` tries the whole rule on random histories, but this case is too rare for it.
+**Test.** `TestAMemberThatHasOnlyALaterProposalDoesNotSpeakForEarlierTerms` in `internal/protocol/peer/cohort`. `TestNoHistoryFinishesAForgeryOrPassesOverAProvenProposal` in `internal/protocol/client/quorum` tries the whole rule on random histories, but this case is too rare for it.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** In those two cases a write that has lost a race ends with an unknown outcome.
 
-**Test.** `TestMembersThatHaveForgottenAWriteDoNotShowThatItFailed` in `internal/protocol/quorum`.
+**Test.** `TestMembersThatHaveForgottenAWriteDoNotShowThatItFailed` in `internal/protocol/client/quorum`.

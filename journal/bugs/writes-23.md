@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAFailedReadDoesNotMakeAMemberAWitnessForAForgery` in `internal/protocol/cohort`.
+**Test.** `TestAFailedReadDoesNotMakeAMemberAWitnessForAForgery` in `internal/protocol/peer/cohort`.

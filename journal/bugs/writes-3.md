@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A handover that begins just after the registry has changed starts 50 ms or so later.
 
-**Test.** `TestNoHandoverBeginsBeforeAnHonestStewardsRegistryIsKnown` in `internal/protocol/membership`.
+**Test.** `TestNoHandoverBeginsBeforeAnHonestStewardsRegistryIsKnown` in `internal/protocol/peer/membership`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write that has been under way for that long, and that a rival has finished, ends with an unknown outcome.
 
-**Test.** `TestAWritersCopyCannotHideARivalThatMembersHaveForgotten` in `internal/protocol/quorum`.
+**Test.** `TestAWritersCopyCannotHideARivalThatMembersHaveForgotten` in `internal/protocol/client/quorum`.

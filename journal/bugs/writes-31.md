@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write that is under way when the damage is found has to do without that member.
 
-**Test.** `TestAMemberThatHasLostItsRecordOfAWriteDoesNotShowThatItFailed` and `TestAWritersCopyCannotHideARivalThatMembersHaveForgotten` in `internal/protocol/quorum`.
+**Test.** `TestAMemberThatHasLostItsRecordOfAWriteDoesNotShowThatItFailed` and `TestAWritersCopyCannotHideARivalThatMembersHaveForgotten` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A promise looks once more at the block's top, which is in memory. A member says that it is busy if the block changes four times in a row.
 
-**Test.** `TestAPromiseDoesNotMissARivalThatIsProvenMeanwhile` in `internal/protocol/quorum`.
+**Test.** `TestAPromiseDoesNotMissARivalThatIsProvenMeanwhile` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write that needs the one member with such a seq, and that liars also outbid, takes one to three more rounds.
 
-**Test.** `TestLiarsCannotLureAWriteThatHonestMembersOutbidInTurn` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotLureAWriteThatHonestMembersOutbidInTurn` in `internal/protocol/client/quorum`.

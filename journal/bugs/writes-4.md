@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Promises and lists of pending proposals have a new field, in version 5 of the protocol. A store keeps a small note for ever for each block on which it has taken over a proposal in doubt. Where a forgery, or a genuine write with too few witnesses, used to be finished, conditional writes to that block are now refused until it is written without a condition (writes-5).
 
-**Test.** `TestARevokedWriterCannotWriteInTheTermOfItsRevocation` and `TestAnUnfinishedWriteToTheSameBlockIsNoCoverForAForgery` in `internal/protocol/cohort`; `TestAProposalInDoubtIsNeitherFinishedNorPassedOver`, `TestAWriteThatWasCutShortIsNoCoverForAForgery`, `TestAForgeryDoesNotMakeAWriteGiveUpOnFarMembers` and `TestAProvenProposalBeneathOthersIsNotPassedOver` in `internal/protocol/quorum`.
+**Test.** `TestARevokedWriterCannotWriteInTheTermOfItsRevocation` and `TestAnUnfinishedWriteToTheSameBlockIsNoCoverForAForgery` in `internal/protocol/peer/cohort`; `TestAProposalInDoubtIsNeitherFinishedNorPassedOver`, `TestAWriteThatWasCutShortIsNoCoverForAForgery`, `TestAForgeryDoesNotMakeAWriteGiveUpOnFarMembers` and `TestAProvenProposalBeneathOthersIsNotPassedOver` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a round may wait for the silent members as one that is merely refused does. Rounds in which nobody shows such a seq are unchanged.
 
-**Test.** `TestLiarsCannotLureAWriteThatKeepsLosingRaces` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotLureAWriteThatKeepsLosingRaces` in `internal/protocol/client/quorum`.

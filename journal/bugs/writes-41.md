@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Time for which a machine is suspended does not count, so a proposal may be kept longer.
 
-**Test.** `TestAClockThatStepsForwardDoesNotExpireAProposalEarly` in `internal/peer`.
+**Test.** `TestAClockThatStepsForwardDoesNotExpireAProposalEarly` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestBytesThatAreTakenBackDuringAReleaseAreNotDropped` in `internal/protocol/repair`.
+**Test.** `TestBytesThatAreTakenBackDuringAReleaseAreNotDropped` in `internal/protocol/peer/repair`.

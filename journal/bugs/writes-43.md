@@ -12,6 +12,6 @@ Status: open. [writes-33](writes-33.md) and [writes-40](writes-40.md) have narro
 
 **Cost.** None.
 
-**Test.** `TestLiarsCannotLureAWriteThatKeepsLosingRacesAtOneMember` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotLureAWriteThatKeepsLosingRacesAtOneMember` in `internal/protocol/client/quorum`.
 
 **Meanwhile.** If two members of a cohort lie with a present or former writer's help, a write that loses five races in a row at the same one or two members can end with an unknown outcome (exit code 6); read the block, and write it again.

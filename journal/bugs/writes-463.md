@@ -12,4 +12,4 @@ Status: fixed. Listed as `commit/6`.
 
 **Cost.** Until their clocks have passed such a bid, other writers of the block need one more round.
 
-**Test.** `TestANearWriterDoesNotStarveADistantOne` in `internal/protocol/quorum`.
+**Test.** `TestANearWriterDoesNotStarveADistantOne` in `internal/protocol/client/quorum`.

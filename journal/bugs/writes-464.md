@@ -12,4 +12,4 @@ Status: open. Listed as `commit/4`.
 
 **Cost.** None.
 
-**Test.** `TestAnUnfinishedWriteDoesNotBlockOneThatFitsTheQuota` in `internal/protocol/quorum`.
+**Test.** `TestAnUnfinishedWriteDoesNotBlockOneThatFitsTheQuota` in `internal/protocol/client/quorum`.

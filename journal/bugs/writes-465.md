@@ -13,4 +13,4 @@ No part of it is plainly needless. Two of the three rounds are the write standin
 
 **Cost.** None.
 
-**Test.** `TestAnUnfinishedWriteIsFetchedAboutOnce` in `internal/protocol/quorum`.
+**Test.** `TestAnUnfinishedWriteIsFetchedAboutOnce` in `internal/protocol/client/quorum`.

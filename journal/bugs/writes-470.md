@@ -1,6 +1,6 @@
 # writes-470: Five bad members of seven can acknowledge a write and drop it
 
-Status: open. Listed as `K1`.
+Status: a limit of [the threat model](../../docs/design.md#threat-model). Listed as `K1`.
 
 **Found by.** It was admitted before, and had no test.
 
@@ -14,4 +14,4 @@ An independent review found that this holds.
 
 **Cost.** None.
 
-**Test.** `TestAWriteThatFiveBadMembersAcknowledgeIsNotLost` in `internal/protocol/quorum`.
+**Test.** `TestAWriteThatFiveBadMembersAcknowledgeIsNotLost` in `internal/protocol/client/quorum`.

@@ -12,6 +12,6 @@ Status: open. The only ways out that were found trade a refusal for a forged wri
 
 **Cost.** None.
 
-**Test.** `TestASilentLiarCannotHoldUpAWriteBehindARevokedWritersProposal` in `internal/protocol/quorum`.
+**Test.** `TestASilentLiarCannotHoldUpAWriteBehindARevokedWritersProposal` in `internal/protocol/client/quorum`.
 
 **Meanwhile.** If conditional writes to a block, or its `prune`, are refused because of a revoked writer's unfinished write, `put` that block once without a condition.

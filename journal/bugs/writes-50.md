@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAWriteWithAnOldRouteGoesAboveItsFloor` in `internal/protocol/quorum`.
+**Test.** `TestAWriteWithAnOldRouteGoesAboveItsFloor` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If a rival has got ahead meanwhile, the write takes one more round to find that out. A member whose own count of a quota has no room for a second copy still refuses the repeat, as it did a new proposal.
 
-**Test.** `TestAWriteThatLacksOnlyMembersDoesNotSpendAQuota` in `internal/protocol/quorum`.
+**Test.** `TestAWriteThatLacksOnlyMembersDoesNotSpendAQuota` in `internal/protocol/client/quorum`.

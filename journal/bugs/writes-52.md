@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAWriteThatHasBegunAnewDoesNotSaveItsOwnCopyAndReportAConflict` in `internal/protocol/quorum`.
+**Test.** `TestAWriteThatHasBegunAnewDoesNotSaveItsOwnCopyAndReportAConflict` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None beyond that of those fixes.
 
-**Test.** `TestALiarThatTricklesPiecesWhichHaveComeDoesNotHoldUpTheRest` in `internal/protocol/quorum`.
+**Test.** `TestALiarThatTricklesPiecesWhichHaveComeDoesNotHoldUpTheRest` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** An honest member that is far slower than the rest to take further copies is passed over sooner. In tests with busy and slow members, the pieces sent and the time taken were unchanged.
 
-**Test.** `TestALiarThatPleadsCannotTakeItsTimeOverEveryPiece` in `internal/protocol/upload`.
+**Test.** `TestALiarThatPleadsCannotTakeItsTimeOverEveryPiece` in `internal/protocol/client/upload`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a round takes half a second longer if a member is silent. Writes to which nobody shows such a seq are unchanged.
 
-**Test.** `TestLiarsCannotLureAWriteThatKeepsLosingRacesAtDistantMembers` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotLureAWriteThatKeepsLosingRacesAtDistantMembers` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAClashIsReportedAfterAllWhoVotedForTheLaterWriteHaveLeft` in `internal/protocol/repair`.
+**Test.** `TestAClashIsReportedAfterAllWhoVotedForTheLaterWriteHaveLeft` in `internal/protocol/peer/repair`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A write that has two wrong addresses may find the second one attempt later.
 
-**Test.** `TestLiarsWhoKeepMovingCannotCutEveryRoundShort` in `internal/protocol/quorum`.
+**Test.** `TestLiarsWhoKeepMovingCannotCutEveryRoundShort` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If an honest member has left an address at which it had answered, and its new one is over half a second away, those searches may miss it. The other searches are unchanged: see [writes-71](writes-71.md).
 
-**Test.** `TestLiarsCannotSpendAWritesTimeOnSearches` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotSpendAWritesTimeOnSearches` in `internal/protocol/client/quorum`.

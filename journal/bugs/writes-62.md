@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestReadRepairDoesNotChangeWhatAReadingSaysOfItsGap` in `internal/protocol/quorum`.
+**Test.** `TestReadRepairDoesNotChangeWhatAReadingSaysOfItsGap` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Each liar can end one more round. An old address that is silent, and does not refuse, takes five seconds to fail.
 
-**Test.** `TestAWriteFindsAMemberThatHasMovedFarAway` in `internal/protocol/quorum`.
+**Test.** `TestAWriteFindsAMemberThatHasMovedFarAway` in `internal/protocol/client/quorum`.

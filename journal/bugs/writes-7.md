@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A full store can use that headroom sooner than the next handover would have, within the bounds of protocol-16.
 
-**Test.** `TestAPrunePassesAfterAWriteThatFoundMembersFull` in `internal/protocol/quorum`.
+**Test.** `TestAPrunePassesAfterAWriteThatFoundMembersFull` in `internal/protocol/client/quorum`.

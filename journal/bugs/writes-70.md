@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None for this fix, but some of the cost of reads-40 remains. Two liars can add half a second to each failed attempt, and added 3 s in all in the worst case that was tried. So a write that needs over seven of its ten seconds anyway can now end with an unknown outcome.
 
-**Test.** `TestAWritesSearchesDoNotGrowWithItsPatience` in `internal/protocol/quorum`.
+**Test.** `TestAWritesSearchesDoNotGrowWithItsPatience` in `internal/protocol/client/quorum`.

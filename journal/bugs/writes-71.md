@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestLiarsCannotSpendTheWaitForATermOnSearches` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotSpendTheWaitForATermOnSearches` in `internal/protocol/client/quorum`.

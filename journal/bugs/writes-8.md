@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestLiarsThatNeverFinishGatheringCannotKeepAWriteFromTryingAgain` in `internal/protocol/quorum`.
+**Test.** `TestLiarsThatNeverFinishGatheringCannotKeepAWriteFromTryingAgain` in `internal/protocol/client/quorum`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more read, at most once for each change of stewards.
 
-**Test.** `TestAReadThatLearnsOfNewStewardsJudgesItsProofByThem` in `internal/protocol/quorum`.
+**Test.** `TestAReadThatLearnsOfNewStewardsJudgesItsProofByThem` in `internal/protocol/client/quorum`.

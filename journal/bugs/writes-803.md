@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAWriteWhoseCallHasEndedSendsNoProposal` in `internal/protocol/quorum`.
+**Test.** `TestAWriteWhoseCallHasEndedSendsNoProposal` in `internal/protocol/client/quorum`.

@@ -1,6 +1,6 @@
-# writes-804: A write that had its votes before a `revoke` can be saved after it
+# writes-804: A write that had its votes before a `revoke` could be saved after it
 
-Status: open. One fix was built and taken out. Another may work, and has not been tried.
+Status: fixed.
 
 **Found by.** An independent test of the clients, on the real programs.
 
@@ -8,7 +8,7 @@ Status: open. One fix was built and taken out. Another may work, and has not bee
 
 **Cause.** A revocation stops permits and votes. A proof is good for ever, and members take it from anybody.
 
-**Fix.** None. These were weighed:
+**Fix.** `revoke` [settles the key's writes](../revocation.md#settling-what-had-begun) before it exits with 0. These were weighed before:
 
 - *Members refuse a revoked key's proofs.* A proof does not say when it was published. A member that is offered one by a lone holder cannot tell a revision that was saved before the revocation from one that was held back: the writer is told "saved" before anybody has a stamp or keeps the certificate. So it would turn away last copies, as the fix for [store-19](store-19.md) did in [repair-50](repair-50.md).
 - *Members keep the proof, and do not acknowledge it.* Reads return the highest proof, so the bytes would still be the newest. Only the writer's exit code would change.
@@ -23,10 +23,8 @@ The first is that members could refuse such a proof from clients alone, and stil
 - The late bytes still became the newest at the owner's next conditional write, which finished the pending proposal.
 
 The second is that `revoke` need not prevent the write. It could settle it before it exits: once t members of every cohort refuse the key, list the key's pending proposals, and finish each that may have been proven, as a conditional write does. A proof that was held back would then lie beneath a saved revision, and nothing would be lost.
-This was not built, since it is a new protocol of about the size of a handover's. `ListPending` lists every collection, and gives only each block's highest proposal whole. So an owner would page through all that is pending in every cohort, liars' pages included, or need a new request and a new [level](../../docs/upgrading.md). `revoke` would also have to fail wherever a proposal is [in doubt](writes-5.md) or the quota has no room to finish it.
+That is the fix.
 
-The comment on `Revoke` now says what it ensures. Writing the block again puts a higher revision above the late one.
+**Cost.** `revoke` lists the collection, and exits with 6 wherever a proposal is [in doubt](writes-5.md) or the quota has no room to finish it.
 
-**Cost.** None.
-
-**Test.** `TestAWriteThatWasProvenBeforeItsRevocationIsNotSavedAfterIt` in `internal/protocol/quorum`, which is marked as expected to fail. `TestAFreshReadOfARevokedWritersRevisionIsNotTakenBack` and `TestAWriteThatWasSavedBeforeItsRevocationCanBeBuiltOn` pass, and fail with the fix that was taken out.
+**Test.** `TestNoWriteOfARevokedKeyBecomesTheNewestLater` in `e2e`, and `TestAWriteThatWasProvenBeforeItsRevocationIsNotSavedAfterIt` in `internal/protocol/client/quorum`. `TestAFreshReadOfARevokedWritersRevisionIsNotTakenBack` and `TestAWriteThatWasSavedBeforeItsRevocationCanBeBuiltOn` fail with the fix that was taken out.

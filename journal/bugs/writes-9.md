@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A promise has one more optional field. A write that a rival has finished for it has an unknown outcome if a third write came between, or if the term has changed.
 
-**Test.** `TestAWritersCopyCannotHideARivalThatWasProvenAndNotPublished` in `internal/protocol/quorum`.
+**Test.** `TestAWritersCopyCannotHideARivalThatWasProvenAndNotPublished` in `internal/protocol/client/quorum`.

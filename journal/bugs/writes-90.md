@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** An upload that takes ten seconds sends up to three more drafts to each member that is down or refuses it. No format changes.
 
-**Test.** `TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasRefusedOnce` and `TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasDroppedOutOf` in `internal/protocol/quorum`.
+**Test.** `TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasRefusedOnce` and `TestLiarsCannotHoldUpAnUploadThatAnHonestMemberHasDroppedOutOf` in `internal/protocol/client/quorum`.

@@ -4,7 +4,7 @@ import { type Chunks, type Path, type Proven, below, equal, formatRevision, make
 import { type Child, day, field, fill, h, link, moment, p, save, soft } from "./dom.ts";
 import { doubts } from "./doubts.ts";
 import { download } from "./downloads.ts";
-import type { Edition, Gateway } from "./gateway.ts";
+import { type Edition, type Gateway, Lie } from "./gateway.ts";
 import { type Page, section } from "./page.ts";
 import { type Place, linkTo, pinned } from "./place.ts";
 import { gatewayURL, genesis, memory, settings } from "./settings.ts";
@@ -77,20 +77,26 @@ function citation(proven: Proven, path?: Path): HTMLElement {
 }
 
 /** evidence offers what another program needs to check this. A folder's proof names no file, so its receipt is offered first. */
-export function evidence(page: Page, { proven, proof, bytes }: Edition, chunks?: Chunks): HTMLElement {
+export function evidence(page: Page, { proven, proof, bytes }: Edition, gateway: Gateway, chunks?: Chunks): HTMLElement {
+  // The page may have been open since before the stamp came. If the gateway has no better proof, or none, the first one is still good.
+  const bestProof = async () => {
+    const again = proven.verdict === "anchored" ? undefined : await gateway.prove(proven.name, proven.revision).catch((error) => (error instanceof Lie ? Promise.reject(error) : undefined));
+    return again?.proven.verdict === "anchored" && equal(again.proven.proposalHash, proven.proposalHash) ? again.proof : proof;
+  };
+  const saveProof = () => bestProof().then((best) => save(`${name}.proof`, best), page.fail);
   const name = `${proven.name} ${formatRevision(proven.revision)}`;
   const button = (text: string, click: () => unknown) => h("button.quiet", { click }, text);
-  if (!chunks) return h("p.actions", {}, button("Download the proof", () => save(`${name}.proof`, proof)));
+  if (!chunks) return h("p.actions", {}, button("Download the proof", saveProof));
   const progress = h("progress", { hidden: "", "aria-label": "Making the receipt" });
   const receipt = async () => {
     if (!progress.hidden) return;
     progress.hidden = false;
-    await download(page, `${name}.receipt`, makeReceipt(proof, bytes, chunks).then((parts) => new Blob(parts as BlobPart[])), progress);
+    await download(page, `${name}.receipt`, bestProof().then((best) => makeReceipt(best, bytes, chunks)).then((parts) => new Blob(parts as BlobPart[])), progress);
     progress.hidden = true;
   };
   return section("Evidence to keep",
     soft("The receipt has the name and hash of every file in this revision. The proof alone names no file."),
-    h("p.actions", {}, button("Download the folder’s receipt", receipt), progress, button("Download the folder’s proof", () => save(`${name}.proof`, proof))),
+    h("p.actions", {}, button("Download the folder’s receipt", receipt), progress, button("Download the folder’s proof", saveProof)),
   );
 }
 

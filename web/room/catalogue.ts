@@ -3,7 +3,10 @@
 import { counted, field, fill, h } from "./dom.ts";
 import type { Spot } from "./spot.ts";
 
-const fold = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+/** These have no decomposition in Unicode, and are typed so on a keyboard that lacks them. */
+const plain: Record<string, string> = { ł: "l", ø: "o", đ: "d", ð: "d", ħ: "h", ı: "i", ŧ: "t", ß: "ss", æ: "ae", œ: "oe", þ: "th", ς: "σ" };
+const fold = (text: string) =>
+  text.normalize("NFKD").toLowerCase().replace(/\p{M}/gu, "").replace(/[‘’ʼ`]/g, "'").replace(/[“”„«»]/g, '"').replace(/\p{Pd}/gu, "-").replace(/\P{ASCII}/gu, (c) => plain[c] ?? c);
 /** With this, "page 2" comes before "Page 10", and "Émile" among the Es. */
 const collator = new Intl.Collator(undefined, { numeric: true });
 
@@ -95,7 +98,8 @@ export class Catalogue {
     const wanted = fold(this.filter.value.trim());
     if (wanted) this.startSearch?.();
     const among = wanted ? this.items.concat(this.deeper) : this.items;
-    const found = among.filter((item) => ((wanted.includes("/") && item.path) || item.name).includes(wanted));
+    const words = wanted.split(/\s+/);
+    const found = among.filter((item) => words.every((word) => ((wanted.includes("/") && item.path) || item.name).includes(word)));
     if (!this.options.asAdded) found.sort((a, b) => +!!b.first - +!!a.first || collator.compare(a.order!, b.order!));
     const rows = found.slice(0, this.spot.rows ?? this.step).map((item) => (item.row ??= item.make()));
     // Rows that stay where they are must not be moved, or one of them would lose the keyboard's focus.

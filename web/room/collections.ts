@@ -10,7 +10,7 @@ import { extent } from "./folder.ts";
 import { Gateway, Lie, Problem, Withdrawn, distrustCache } from "./gateway.ts";
 import { type Page, hearsay, section } from "./page.ts";
 import { linkTo, parsePlace } from "./place.ts";
-import { collectionTitle, gatewayURL, genesis, memory, settings } from "./settings.ts";
+import { collectionTitle, gatewayKey, gatewayURL, genesis, memory, settings } from "./settings.ts";
 
 /** ask is a form with one field. `take` returns what to tell the reader. */
 function ask(label: string, action: string, attributes: Record<string, string>, take: (answer: string) => string): HTMLElement {
@@ -24,7 +24,7 @@ function ask(label: string, action: string, attributes: Record<string, string>, 
 }
 
 function chooseGateway(address: string): string {
-  memory.set("gateway", address.replace(/\/read\/?(#.*)?$/, ""));
+  memory.set(gatewayKey, address.replace(/\/read\/?(#.*)?$/, ""));
   return `This page now reads through ${gatewayURL()}.`;
 }
 

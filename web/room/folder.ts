@@ -38,7 +38,7 @@ export async function showFolder(page: Page, place: Place & { name: string }) {
   const show = (...body: Child[]) => page.show(entry ? readable(v.baseOf(path)) : title, {
     lead: [!entry && !!folder.label?.note && h("p.note", { dir: "auto" }, folder.label.note), !entry && soft(`${extent(folder)} in all`), ...seal(edition, place, gateway, "Checked by this browser.")],
     body,
-    aside: [...account(edition, place, folder.label?.date, tick("Every name, size and date in this list is what was saved in that revision, and none has been left out.")), evidence(page, edition, gateway.chunks)],
+    aside: [...account(edition, place, folder.label?.date, tick("Every name, size and date in this list is what was saved in that revision, and none has been left out.")), evidence(page, edition, gateway, gateway.chunks)],
   });
   if (entry?.kind === "link") return show(h("p.blank", {}, `This is a link to “${readable(entry.target!)}”. Links are kept, but never followed.`));
 
@@ -88,7 +88,7 @@ function showFile(page: Page, place: Place, edition: Edition, folder: v.Folder, 
       "Last changed": `${moment(milliseconds(file))}, by its writer’s clock`,
       "SHA-256": file.sha256 && h("code", {}, v.hex(file.sha256)),
     })],
-    aside: [...account(edition, place, folder.label?.date, view.checked), evidence(page, edition, gateway.chunks)],
+    aside: [...account(edition, place, folder.label?.date, view.checked), evidence(page, edition, gateway, gateway.chunks)],
   });
   return view.showPreview();
 }
@@ -102,7 +102,7 @@ function showBlock(page: Page, place: Place, edition: Edition, gateway: Gateway)
   page.show(legible(name), {
     lead: seal(edition, place, gateway, view.verdict),
     body: [view.actions, view.preview],
-    aside: [...account(edition, place, undefined, view.checked), evidence(page, edition)],
+    aside: [...account(edition, place, undefined, view.checked), evidence(page, edition, gateway)],
   });
   return view.showPreview();
 }

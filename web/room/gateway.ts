@@ -18,10 +18,17 @@ export class Lie extends Problem {}
 /** Withdrawn is a name whose newest revision is proven to be a tombstone. */
 export class Withdrawn extends Problem {}
 
+/** NoAnswer is the gateway's word that it has nothing to give, with the marks that it has put on that. */
+export class NoAnswer extends Problem {
+  constructor(headline: string, message: string, readonly hearsay: Hearsay) {
+    super(headline, message);
+  }
+}
+
 /** NotFound is the gateway's word that there is no such thing. */
-export class NotFound extends Problem {
-  constructor(what: string, readonly hearsay: Hearsay, advice = "") {
-    super("Not found", `The gateway says that there is no ${what}. That is only its word. ${advice}`);
+export class NotFound extends NoAnswer {
+  constructor(what: string, hearsay: Hearsay, advice = "") {
+    super("Not found", `The gateway says that there is no ${what}. That is only its word. ${advice}`, hearsay);
   }
 }
 
@@ -102,7 +109,9 @@ export class Gateway {
     let cut = false;
     const request = watch(this.signal);
     try {
-      reply = await fetch(gatewayURL() + path, { signal: request.signal, headers, cache, credentials: "omit" });
+      // The page shows each caveat, so it is not locked out while the network cannot confirm an answer.
+      const lenient = /^\/v1\/(blocks|folders)\//.test(path) ? `${path.includes("?") ? "&" : "?"}allow-unconfirmed` : "";
+      reply = await fetch(gatewayURL() + path + lenient, { signal: request.signal, headers, cache, credentials: "omit" });
       const body = reply.body!.getReader();
       for (let part, room = reply.ok ? limit : Infinity; (part = (await body.read()).value); ) {
         parts.push(part);
@@ -122,7 +131,7 @@ export class Gateway {
       throw new Problem("The gateway does not answer", `Something in front of ${gatewayURL()}, such as a proxy, has answered in its place with the status ${reply.status}.`);
     }
     const atLeast = headers ? " that is as new as the one this browser has seen" : "";
-    throw new Problem("This cannot be had just now", `The gateway could not ${reply.status === 503 ? `get an answer from the network${atLeast}` : "serve this"}. It says: “${new TextDecoder().decode(bytes).slice(0, 300).trim()}”`);
+    throw new NoAnswer("This cannot be had just now", `The gateway could not ${reply.status === 503 ? `get an answer from the network${atLeast}` : "serve this"}. It says: “${new TextDecoder().decode(bytes).slice(0, 300).trim()}”`, hearsay);
   }
 
   /** A browser would tidy away a name of "." or "..", so the slash before it is escaped, which the gateway reads all the same. */

@@ -2,8 +2,8 @@
 
 import { Invalid } from "../verify/index.ts";
 import { type Child, fill, h, link, p, soft } from "./dom.ts";
-import { doubts, listDoubts } from "./doubts.ts";
-import { Lie, NotFound, Problem, distrustCache } from "./gateway.ts";
+import { doubts, absenceDoubts } from "./doubts.ts";
+import { Lie, NoAnswer, Problem, distrustCache } from "./gateway.ts";
 import { type Place, linkTo } from "./place.ts";
 import { returnTo, takeSpot } from "./spot.ts";
 
@@ -75,7 +75,7 @@ export class Page {
       heading,
       p(problem.message),
       ...(problem.restsOn ? doubts(problem.restsOn, !!this.place?.revision) : []),
-      ...(problem instanceof NotFound ? listDoubts({ ...problem.hearsay, fresh: true }, "this may have been saved all the same") : []),
+      ...(problem instanceof NoAnswer ? absenceDoubts(problem.hearsay) : []),
       lie && p("Nothing that failed the check has been shown or downloaded. The gateway, or something between it and you, is faulty or dishonest. Try another gateway, and tell whoever runs this one."),
       h("p.actions", {}, h("button", { click: this.retry }, "Try again"), !lie && !!this.place?.name && !this.place.history && link(linkTo({ ...this.place, history: true }), "See all revisions")),
     ));

@@ -4,7 +4,7 @@ import * as v from "../verify/index.ts";
 import { savedOn, signatures, tick, whenSaved } from "./account.ts";
 import { Catalogue } from "./catalogue.ts";
 import { counted, facts, field, fill, h, legible, readable, soft } from "./dom.ts";
-import { receiptDoubt } from "./doubts.ts";
+import { receiptDoubts } from "./doubts.ts";
 import { extent } from "./folder.ts";
 import { type Page, hearsay, section } from "./page.ts";
 import { genesis } from "./settings.ts";
@@ -136,8 +136,8 @@ export function showReceipt(page: Page) {
     const { proven, folder } = outcome;
     if (proven.altered) return fill(result, alarm("This receipt has been altered.", "It fails the check: a bridge does not lead to the history of its stewards."));
     fill(result,
-      h(proven.verdict === "anchored" ? "p.seal" : "p.seal.doubtful", { role: "status" }, h("b", {}, "The receipt is valid."), ` Revision ${v.formatRevision(proven.revision)}, ${savedOn(proven)}.`),
-      receiptDoubt(proven),
+      h(proven.verdict === "anchored" && !proven.unchecked ? "p.seal" : "p.seal.doubtful", { role: "status" }, h("b", {}, proven.unchecked ? "The receipt is unchecked." : "The receipt is valid."), ` Revision ${v.formatRevision(proven.revision)}, ${savedOn(proven)}.`),
+      ...receiptDoubts(proven),
       facts({ Title: legible(folder.label?.title ?? ""), Note: folder.label?.note, Folder: legible(proven.name), Collection: h("code", {}, v.hex(proven.collection)), Contents: extent(folder) }),
       comparison(page, outcome),
     );

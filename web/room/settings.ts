@@ -53,7 +53,10 @@ export const memory = {
   },
 };
 
+/** A reader's choice of a gateway holds only for the copies that were made with the same one, since a newer copy may name another for a reason. */
+export const gatewayKey = `gateway ${settings.gateway}`.trim();
+
 /** gatewayURL has no slash at its end. It is empty until the reader of a standalone page has chosen a gateway. */
-export const gatewayURL = () => (settings.standalone ? (memory.get("gateway") ?? settings.gateway) : new URL("..", location.href).href).replace(/\/+$/, "");
+export const gatewayURL = () => (settings.standalone ? (memory.get(gatewayKey) ?? settings.gateway) : new URL("..", location.href).href).replace(/\/+$/, "");
 
 export const collectionTitle = (id: string) => settings.shelf?.find((c) => c.id === id)?.title || `Collection ${id.slice(0, 8)}`;

@@ -26,7 +26,7 @@ async function ourVerdict(t: Trial): Promise<{ verdict: string; why?: string }> 
     if (!t.proof && !t.receipt) return { verdict: `network ${v.hex(genesis.network)} with ${genesis.councils.length} councils` };
     onFailure = "invalid";
     const p = t.proof ? v.verifyProof(genesis, t.proof, BigInt(t.now!)) : (await v.verifyReceipt(genesis, t.receipt!, BigInt(t.now!))).proven;
-    return { verdict: `${p.verdict} ${v.hex(p.block)} ${v.formatRevision(p.revision)} ${v.hex(p.proposalHash)}` };
+    return { verdict: `${p.verdict} ${v.hex(p.block)} ${v.formatRevision(p.revision)} ${v.hex(p.proposalHash)} ${p.unchecked}` };
   } catch (error) {
     if (!(error instanceof v.Invalid)) throw error;
     return { verdict: onFailure, why: error.message };

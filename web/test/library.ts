@@ -91,7 +91,10 @@ export async function openProxy(gateway: string) {
   const server = createServer(async (request, response) => {
     const anyone = { "access-control-allow-origin": "*", "access-control-allow-headers": "*" };
     if (request.method === "OPTIONS") return response.writeHead(204, anyone).end();
-    const reply = await proxy.conduct(request.url!, honest).catch(() => undefined);
+    // A conduct sees a path without the room's leave to answer with caveats, which is passed on.
+    const path = request.url!.replace(/[?&]allow-unconfirmed$/, "");
+    const asAsked = (other: string) => honest(path === request.url ? other : `${other}${other.includes("?") ? "&" : "?"}allow-unconfirmed`);
+    const reply = await proxy.conduct(path, asAsked).catch(() => undefined);
     if (!reply) return response.destroy();
     proxy.sentBytes += reply.body.length;
     response.writeHead(reply.status, { ...anyone, ...reply.headers }).end(reply.body);

@@ -143,7 +143,7 @@ test("a long folder can be filtered, and names are only ever text", async (t) =>
   await r.page.getByRole("button", { name: "Show more" }).click();
   assert.equal(await r.page.locator("tbody tr").count(), 1000);
   await r.page.getByLabel("Filter by name").fill("DAY 249");
-  await r.sees("10 of 2,500 items", "day 2499.txt");
+  await r.sees("13 of 2,500 items", "day 2499.txt", "day 0249.txt"); // each word is looked for by itself
   await r.go(`${papers}/Letters`);
   await r.page.getByLabel("Filter by name").fill("emile");
   await r.sees("1 of 3 items");
@@ -488,6 +488,19 @@ test("a receipt with no stamp is to be exported again, and files that are shown 
   for (const [name, text] of Object.entries({ a: "x", b: "y", c: "c", e: "e" })) library.write(`followed/latest/${name}`, text);
   await r.page.getByLabel("A folder on this device").setInputFiles(library.at("followed"));
   await r.sees("4 differences", "v2/a differs", "v2/b differs", "v2/d is missing", "v2/e is not in the receipt");
+});
+
+test("a receipt with a bridge that the page cannot check is not called valid", async (t) => {
+  const r = await reader(t);
+  const receipt = readFileSync(library.at("papers.receipt"));
+  const proof = new Reader(receipt.subarray(4)).string(14336);
+  // With no stamp, a proof ends with its empty bridge and a zero. Its length takes two bytes, with or without one more hash.
+  const bridged = Buffer.concat([proof.subarray(0, -3), Uint8Array.of(1), Buffer.alloc(32, 7), Uint8Array.of(0, 0)]);
+  const length = Uint8Array.of(bridged.length & 127 | 128, bridged.length >> 7);
+  writeFileSync(library.at("bridged.receipt"), Buffer.concat([receipt.subarray(0, 4), length, bridged, receipt.subarray(6 + proof.length)]));
+  await r.go("#/receipt");
+  await r.page.getByLabel("The receipt").setInputFiles(library.at("bridged.receipt"));
+  await r.sees("The receipt is unchecked.", "The proof could not be checked in full.");
 });
 
 test("files to which an absolute link leads are not called missing", async (t) => {
@@ -923,6 +936,105 @@ for (const [screen, options] of Object.entries(screens)) {
     await inspect("doubts");
   });
 }
+
+test("the advice on an undated receipt leads to a dated one of the same revision", async (t) => {
+  const name = "-Anna's drafts";
+  library.write("drafts/page", "first");
+  const add = (...flags: string[]) => JSON.parse(execFileSync(library.at("lanternpost"), ["add", "--json", "--home", library.home, ...flags, "--", library.at("drafts"), name], { encoding: "utf8", stdio: "pipe" }));
+  const first = add("--receipt", library.at("drafts.receipt")).revision;
+  cpSync(library.at("drafts"), library.at("drafts as saved"), { recursive: true, preserveTimestamps: true });
+  library.write("drafts/page", "second");
+  add();
+  const r = await reader(t);
+  await r.go("#/receipt");
+  await r.page.getByLabel("The receipt").setInputFiles(library.at("drafts.receipt"));
+  await r.sees("The proof is not yet dated.");
+  const command = await r.page.locator("code", { hasText: "--revision" }).innerText();
+  execFileSync("sh", ["-c", `./${command}`], { cwd: library.at(), env: { ...process.env, LANTERNPOST_HOME: library.home }, stdio: "pipe" });
+  assert.equal(library.run("verify", "new.receipt", "drafts as saved").revision, first);
+  await r.follow("this revision’s page");
+  await r.sees(`Revision ${first}`, "This is an earlier revision.");
+});
+
+test("a page that was opened before the stamp hands out a dated receipt after it", async (t) => {
+  const r = await reader(t);
+  const unstamped = new Reader(readFileSync(library.at("papers.receipt")).subarray(4)).string(14336);
+  r.gateway.conduct = changing(/papers\?proof$/, (reply) => (reply.body = Buffer.from(unstamped)));
+  await r.go(papers);
+  await r.sees("The proof is not yet dated.");
+  r.gateway.conduct = honestly;
+  const [download] = await Promise.all([r.page.waitForEvent("download"), r.page.getByRole("button", { name: "Download the folder’s receipt" }).click()]);
+  assert.equal(library.run("verify", await download.path()).verdict, "anchored");
+});
+
+test("a new copy reads through the gateway that it was made with, even if that was given as a room's address", async (t) => {
+  const r = await reader(t);
+  r.keepsACopy();
+  await r.go("");
+  await r.page.getByLabel("The gateway to read through").fill("http://127.0.0.1:9");
+  await r.page.getByRole("button", { name: "Use it" }).click();
+  await r.go(toAda);
+  await r.sees("The gateway does not answer");
+  r.keepsACopy("--gateway", `${library.gateway}/read/`);
+  await r.go(toAda);
+  await r.sees("My dear Ada");
+});
+
+test("the filter finds names as people type them, and a long name leaves a phone's listing readable", async (t) => {
+  for (const name of ["Lettre à Zoë", "Anna’s", "Łódź", "Straße 1–2", "W".repeat(200)]) library.write(`typed/${name}`, "text");
+  library.run("add", "typed", "typed");
+  const r = await reader(t, screens.phone);
+  await r.go(`#/${library.collection}/typed`);
+  for (const [typed, name] of [["lettre zoe", "Lettre à Zoë"], ["anna's", "Anna’s"], ["lodz", "Łódź"], ["strasse 1-2", "Straße 1–2"]]) {
+    await r.page.getByLabel("Filter by name").fill(typed);
+    await r.sees("1 of 5 items", name);
+  }
+  await r.page.goto(`${library.gateway}/files/${library.collection}/typed/`);
+  assert((await r.page.locator("table").boundingBox())!.width <= 320, "the listing is too wide");
+  await r.page.goto(library.gateway);
+  const disk = (await r.page.getByRole("columnheader", { name: "Disk" }).boundingBox())!;
+  const card = (await r.page.locator("section", { has: r.page.getByRole("columnheader", { name: "Disk" }) }).boundingBox())!;
+  assert(disk.x + disk.width <= card.x + card.width, "the dashboard's last column is out of view");
+});
+
+test("a browser can save a folder as one file", async (t) => {
+  const r = await reader(t);
+  const address = `${library.gateway}/files/${library.collection}/minutes/`;
+  await r.page.goto(address);
+  await r.sees("?format=zip");
+  const [download] = await Promise.all([r.page.waitForEvent("download"), r.page.goto(`${address}?format=zip`).catch(() => {})]);
+  assert.match(download.suggestedFilename(), /^minutes-[\d.]+\.zip$/);
+  assert.equal(execFileSync("unzip", ["-p", await download.path(), "*/1920.txt"], { encoding: "utf8" }), "The trustees met.\n");
+});
+
+test("a deletion is not dated by the prune that followed it", async (t) => {
+  library.run("add", "minutes", "gone");
+  const order = library.run("prune", "gone", "--keep-from", library.run("delete", "gone").revision).revision;
+  const r = await reader(t);
+  await r.page.goto(`${library.gateway}/files/${library.collection}/gone/`);
+  await r.sees(`deleted before revision ${order}`);
+});
+
+test("while the stewards are away, a listing leads to the newest proven revision, and the room shows it with its caveat", async (t) => {
+  const stewards = library.nodes.filter((node) => node.role === "steward");
+  const r = await reader(t);
+  await r.go(toAda);
+  await r.sees("My dear Ada");
+  for (const { pid } of stewards) process.kill(pid, "SIGSTOP");
+  t.after(async () => {
+    for (const { pid } of stewards) process.kill(pid, "SIGCONT");
+    for (let tries = 0; await library.start("put", "awake", "minutes/1920.txt").then(() => false, () => true); tries++) assert(tries < 20, "writes did not come back");
+  });
+  for (let tries = 0; (await r.page.goto(`${library.gateway}/files/${library.collection}/skerry%2Fpapers/Letters/`))!.status() !== 503; tries++) {
+    assert(tries < 60, "the listing was never refused");
+    await r.page.waitForTimeout(1000);
+  }
+  await r.follow(`the newest proven revision, ${library.second}`);
+  await r.follow("1911 to Ada.txt");
+  await r.sees("My dear Ada");
+  await r.go(toAda);
+  await r.sees("My dear Ada", "There may be a newer revision.");
+});
 
 // This comes last, since it leaves the network two peers short.
 test("an honest gateway is never blamed, and no reader goes back, while a writer races four tabs and peers die", async (t) => {

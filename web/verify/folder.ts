@@ -96,11 +96,16 @@ async function* scan(chunks: Chunks, page: Page, from: string, to: string, bound
   }
 }
 
-function readPresentFormat(r: Reader): Folder {
+function readPresentFormat(r: Reader, version: number): Folder {
   const label = { date: r.u63(), title: text(r.string(256), "the title"), note: text(r.string(4096), "the note") };
   const [files, bytes, others] = [r.u63(), r.u63(), r.u63()];
   readSpace(r);
   const root = readPage(r);
+  if (version === 4) {
+    must(r.u16() <= 0o777, "the top has more than permissions in its mode");
+    r.u64();
+    must(r.u32() < 1e9, "a time has too many nanoseconds");
+  }
   must(r.at <= maxPageBytes, "the manifest is too long");
   return {
     label, files, bytes,
@@ -134,10 +139,13 @@ function readPresentFormat(r: Reader): Folder {
 }
 
 /** isManifest reports whether a block's bytes claim to be a folder. */
-export const isManifest = (bytes: Bytes) => /^LPA[\x01\x03]/.test(toPath(bytes.subarray(0, 4)));
+export const isManifest = (bytes: Bytes) => /^LPA[\x01\x03\x04]/.test(toPath(bytes.subarray(0, 4)));
 
 /** parseManifest reads a manifest of either format. The caller has checked the bytes against their proof. */
 export function parseManifest(manifest: Bytes): Folder {
   must(isManifest(manifest), "this is not a folder's manifest");
-  return Reader.whole(manifest, (r) => (r.magic("LPA", "a manifest") === 1 ? readFirstFormat(r) : readPresentFormat(r)));
+  return Reader.whole(manifest, (r) => {
+    const version = r.magic("LPA", "a manifest");
+    return version === 1 ? readFirstFormat(r) : readPresentFormat(r, version);
+  });
 }

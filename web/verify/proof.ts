@@ -33,9 +33,28 @@ const encoded = <T>(read: (r: Reader) => T) => (r: Reader) => {
 };
 
 const revision = (r: Reader): Revision => ({ term: r.u64(), seq: r.u64() });
-const grant = (r: Reader) => ({ writer: r.key(), signature: r.signature() });
-const bid = encoded((r) => ({ network: r.hash(), collection: r.key(), name: r.string(512), revision: revision(r), charter: r.hash(), grant: r.optional(grant) }));
-const change = encoded((r) => ({ id: r.bytes(16), size: r.u32(), content: r.hash(), deleted: r.bool(), conditional: r.bool(), parent: revision(r), keepFrom: revision(r) }));
+const [mayWrite, mayPrune, mayGrant] = [0, 1, 2];
+
+/** grants reads a chain, from the writer's own grant back to the one that the collection's key made. */
+function grants(r: Reader) {
+  const chain = [];
+  for (let form = r.u8(); form !== 0; form = r.u8()) {
+    must(form === 1 ? chain.length === 0 : form === 2 && chain.length < 3, "a chain of grants is malformed");
+    chain.push({ writer: r.key(), signature: r.signature(), right: form === 1 ? mayWrite : r.u8(), plain: form === 1 });
+    if (form === 1) return chain;
+  }
+  must(chain.every((g) => g.right <= mayGrant) && chain.at(-1)?.right !== mayWrite, "a chain of grants is malformed");
+  return chain;
+}
+
+const bid = encoded((r) => ({ network: r.hash(), collection: r.key(), name: r.string(512), revision: revision(r), charter: r.hash(), grants: grants(r) }));
+const isNone = (r: Revision) => r.term === 0n && r.seq === 0n;
+const change = encoded((r) => {
+  const c = { id: r.bytes(16), size: r.u32(), content: r.hash(), flags: r.u8(), conditional: r.bool(), parent: revision(r), keepFrom: revision(r) };
+  const hideBelow = c.flags & 2 ? revision(r) : undefined;
+  must(c.flags < 8 && !(hideBelow && isNone(hideBelow)), "a change is malformed");
+  return { ...c, deleted: (c.flags & 1) === 1, hideBelow };
+});
 const proposal = encoded((r) => ({ bid: bid(r), change: change(r), signature: r.signature() }));
 const quorum = encoded((r): Quorum => ({ signers: r.u16(), signatures: r.list(16, r.signature) }));
 
@@ -116,10 +135,12 @@ export interface Proven {
   size: number;
   content: Bytes;
   deleted: boolean;
-  /** Set in an order to prune, which drops the revisions before this one and otherwise repeats the newest. */
+  /** Set in an order to prune, which hides or drops the revisions before this one and otherwise repeats the newest. */
   keepFrom?: Revision;
   /** Whether it has a false bridge. That does not bear on the verdict, but shows that the file has been altered. */
   altered: boolean;
+  /** Whether it and the genesis file are of different councils, and no bridge between them could be checked. */
+  unchecked: boolean;
   /** Whether the writer was not the collection's owner, but had the owner's grant. */
   granted: boolean;
   /** The earliest time at which the revision can have been committed, if the stewards vouch for one. */
@@ -142,13 +163,15 @@ export function verifyProof(g: Genesis, file: Bytes, now: bigint): Proven {
   const name = text(bid.name, "the block's name");
   must(/^[^\0-\x1f\x7f-\x9f]+$/.test(name), "the block's name is empty or has a control character");
   must(bid.revision.term >= 1n && bid.revision.seq >= 1n, "the revision has a zero in it");
-  must(below(change.parent, bid.revision) && !below(bid.revision, change.keepFrom), "the revision refers to a later one");
+  must(below(change.parent, bid.revision) && !below(bid.revision, change.keepFrom) && !(change.hideBelow && below(bid.revision, change.hideBelow)), "the revision refers to a later one");
   must(change.size <= (change.deleted ? 0 : maxBlockBytes), "the size is too large");
-  if (bid.grant) {
-    must(signed(bid.collection, digest("grant", bid.network, bid.grant.writer), bid.grant.signature), "the collection did not grant this writer anything");
-    must(change.keepFrom.term === 0n && change.keepFrom.seq === 0n, "only the owner may drop revisions");
-  }
-  must(signed(bid.grant?.writer ?? bid.collection, proposalHash, proposal.signature), "the writer's signature is wrong");
+  bid.grants.forEach(({ writer, right, plain, signature }, i) => {
+    const said = plain ? digest("grant", bid.network, writer) : digest("chained-grant", bid.network, bid.collection, writer, Uint8Array.of(right));
+    must((i === 0 || right === mayGrant) && signed(bid.grants[i + 1]?.writer ?? bid.collection, said, signature), "the collection did not grant this writer anything");
+  });
+  const right = bid.grants[0]?.right ?? mayGrant;
+  must(right >= mayPrune || (isNone(change.keepFrom) && change.flags < 2), "this writer may not drop revisions");
+  must(signed(bid.grants[0]?.writer ?? bid.collection, proposalHash, proposal.signature), "the writer's signature is wrong");
   must(equal(bid.charter, charterHash), "the proposal names another charter");
   must(charter.term === bid.revision.term && charter.term === anchor.epoch.number, "the charter is of another term");
   must(charter.members.length === g.cohortSize, "the cohort has the wrong size");
@@ -165,11 +188,17 @@ export function verifyProof(g: Genesis, file: Bytes, now: bigint): Proven {
   const inTime = charter.closes
     ? !!horizon && notAfter !== undefined && charter.term >= horizon.from
     : unexpired(notAfter) || [now, notBefore, notAfter ?? now].every(unexpired);
+  // A write can also hide its own parent, and a sweep's fence hides nothing. Neither is only a prune.
+  const prunedBelow = change.hideBelow?.term && !below(change.parent, change.hideBelow) ? change.hideBelow : undefined;
+  const verdict = notBefore === undefined ? "unanchored" : inTime ? "anchored" : charter.closes && !stamp ? "undated" : "unanchored";
+  const anchors = stamp ? [anchor, stamp.anchor] : [anchor];
+  const soundIfBridged = charter.closes ? !horizon || charter.term >= horizon.from : unexpired(stamp?.anchor.epoch.time) || [now, notBefore ?? now, notAfter ?? now].every(unexpired);
+  const outruns = anchors.some((a) => a.bridge.siblings.length > 0 && a.epoch.council === g.councils.length - 1);
   return {
-    verdict: notBefore === undefined ? "unanchored" : inTime ? "anchored" : charter.closes && !stamp ? "undated" : "unanchored",
+    verdict, unchecked: soundIfBridged && (verdict === "unanchored" || outruns),
     collection: bid.collection, name, block, revision: bid.revision, proposalHash,
-    size: change.size, content: change.content, deleted: change.deleted, granted: !!bid.grant,
-    keepFrom: change.keepFrom.term || change.keepFrom.seq ? change.keepFrom : undefined,
+    size: change.size, content: change.content, deleted: change.deleted, granted: right !== mayGrant,
+    keepFrom: isNone(change.keepFrom) ? prunedBelow : change.keepFrom,
     altered: hasFalseBridge(g, anchor) || (!!stamp && (hasFalseBridge(g, stamp.anchor) || bridgesPart(anchor, stamp.anchor))),
     notBefore, notAfter,
   };

@@ -2,13 +2,15 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
+	"path/filepath"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/prometheus/common/model"
 	"golang.org/x/sys/unix"
 
+	"lanternpost.org/lanternpost/internal/base/pasted"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -26,7 +29,7 @@ import (
 type revision struct{ proof.Revision }
 
 func (r *revision) UnmarshalText(text []byte) error {
-	err := r.Revision.UnmarshalText(text)
+	err := r.Revision.UnmarshalText(bytes.Trim(text, "\" \t\r\n")) // an ETag has quotes
 	if err == nil && r.IsZero() {
 		return errors.New("revisions start at 1.1")
 	}
@@ -39,33 +42,22 @@ type size int64
 func (s size) String() string { return humanize.IBytes(uint64(s)) }
 
 func (s *size) UnmarshalText(text []byte) error {
-	typed := strings.TrimSpace(string(text))
-	n, err := humanize.ParseBytes(typed)
-	switch {
-	case strings.Contains(typed, ","):
-		return fmt.Errorf("bad size %q: a comma could mark decimals or thousands; write 1.5TB or 1500GB", text)
-	case err != nil || n > math.MaxInt64:
-		return fmt.Errorf("bad size %q: want a number of bytes, such as 20GB", text)
-	case strings.Contains(typed, ".") && !strings.ContainsAny(strings.ToLower(typed), "kmgtpe"):
-		return fmt.Errorf("bad size %q: a fraction needs a unit, as in 0.5TB", text)
-	case n == 0 && strings.ContainsAny(typed, "123456789"): // zero may mean no limit
-		return fmt.Errorf("bad size %q: it is less than one byte", text)
-	}
+	n, err := pasted.Size(string(text))
 	*s = size(n)
-	return nil
+	return err
 }
 
 // A bandwidth is a size for each second.
 type bandwidth size
 
 // inBits matches the units in which lines are sold, such as Mb, Mbps and Mbit/s. The first would pass for eight times as much.
-var inBits = regexp.MustCompile(`[KMGT]i?b$|(?i:bps|bit)`)
+var inBits = regexp.MustCompile(`[KMGT]i?b$|b/s$|(?i:bps|bit)`)
 
 func (b *bandwidth) UnmarshalText(text []byte) error {
 	if inBits.Match(bytes.TrimSpace(text)) {
 		return fmt.Errorf("bad bandwidth %q: that unit may mean bits; give bytes a second, as in 1.25MB for 10 Mbit/s", text)
 	}
-	return (*size)(b).UnmarshalText(text)
+	return (*size)(b).UnmarshalText(bytes.TrimSuffix(bytes.TrimSpace(text), []byte("/s")))
 }
 
 // A quota is a size that cannot be given as zero, which would mean no limit.
@@ -96,12 +88,60 @@ func duration(ctx *kong.DecodeContext, target reflect.Value) error {
 	return nil
 }
 
-// exactString takes an argument byte for byte. Kong's own mapper mends invalid
-// UTF-8, which would turn one name into another.
+// exactString takes an argument byte for byte, but for the ~ that begins a local path.
+// Kong's own mapper mends invalid UTF-8, which would turn one name into another.
 func exactString(ctx *kong.DecodeContext, target reflect.Value) error {
 	token, err := ctx.Scan.PopValue("string")
-	target.SetString(token.String())
+	text := token.String()
+	if err == nil && isLocalPath(ctx.Value) {
+		text, err = expandTilde(text)
+	}
+	target.SetString(text)
 	return err
+}
+
+// isLocalPath goes by what the help calls a value.
+func isLocalPath(v *kong.Value) bool {
+	return slices.Contains([]string{"DIR", "FILE", "OUT", "PROOF", "INVITATION"}, cmp.Or(v.Tag.PlaceHolder, strings.ToUpper(v.Name)))
+}
+
+// expandTilde does what shells leave undone in --home=~/peer, and within quotes.
+// A folder that is really named ~ comes first, since earlier releases made one, and it may hold a key.
+func expandTilde(path string) (string, error) {
+	if first, _, _ := strings.Cut(filepath.ToSlash(path), "/"); first != "~" {
+		return path, nil
+	} else if _, err := os.Lstat(first); err == nil {
+		return path, nil
+	}
+	dir, err := os.UserHomeDir()
+	return dir + path[1:], err
+}
+
+// pastedKey takes an id with whatever spaces and line breaks have come along with it.
+func pastedKey(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("id", &text); err != nil {
+		return err
+	}
+	key := new(proof.Key)
+	if err := key.UnmarshalText([]byte(pasted.Word(text))); err != nil {
+		return err
+	}
+	if target.Kind() == reflect.Pointer {
+		target.Set(reflect.ValueOf(key))
+	} else {
+		target.Set(reflect.ValueOf(*key))
+	}
+	return nil
+}
+
+// newParser returns a parser that takes values as the functions above do.
+func newParser(grammar any, options ...kong.Option) *kong.Kong {
+	return kong.Must(grammar, append(options, kong.Vars{"version": version()},
+		kong.KindMapper(reflect.String, kong.MapperFunc(exactString)),
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(duration)),
+		kong.TypeMapper(reflect.TypeFor[proof.Key](), kong.MapperFunc(pastedKey)),
+		kong.TypeMapper(reflect.TypeFor[*proof.Key](), kong.MapperFunc(pastedKey)))...)
 }
 
 // multiaddrs takes each address as HOST:PORT or as a multiaddr.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
-	"strings"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
@@ -18,14 +16,13 @@ type revisionResult struct {
 	Revision proof.Revision `json:"revision"`
 	Size     int            `json:"size"`
 	Deleted  bool           `json:"deleted,omitempty"`
-	Gap      bool           `json:"gap,omitempty"`
-
-	Undated    bool `json:"undated,omitempty"`
-	Unanchored bool `json:"unanchored,omitempty"`
+	caveatResult
 }
 
 func resultOf(b *client.Block) revisionResult {
-	return revisionResult{b.Revision, b.Size, b.Deleted, b.Gap, b.Undated, b.Unanchored()}
+	caveat := b.Doubts()
+	caveat.Gap, caveat.Undated = b.Gap, b.Undated // which are shown even where they are no caveat
+	return revisionResult{b.Revision, b.Size, b.Deleted, caveatResult(caveat)}
 }
 
 func (r revisionResult) String() string {
@@ -64,9 +61,10 @@ type putCommand struct {
 	// they are off and when to give them. The gain was not measured. See journal/gaps.md and journal/revocation.md.
 	IfRevision revision `xor:"condition" placeholder:"R" help:"Only if this is still the newest revision."`
 	IfAbsent   bool     `xor:"condition" help:"Only if there is no such block."`
-	// Replace lets a block hide a folder, and saves the read that looks for one. That gain was not measured. It is off because a
+	// Replace lets a block hide a folder. It gains no speed. It is off because a
 	// mistyped name would hide a folder. Give it when you mean that. See journal/replacing.md.
 	Replace bool `help:"Write even if the name holds a folder."`
+	caveatFlag
 	proofFlag
 }
 
@@ -87,28 +85,35 @@ func (cmd *putCommand) Run(g *globals) error {
 	}
 	ctx := interruptible()
 	return g.connect(func(c *client.Client) error {
-		a := archive.New(c, g.timeout())
-		put := a.PutBlock
-		if cmd.Replace || cmd.IfAbsent {
-			put = a.Replace
+		if err := g.refuseObject(ctx, c, cmd.Name, "write it through the S3 gateway"); err != nil {
+			return err
 		}
-		b, old, err := put(ctx, cmd.Name, func() (*client.Block, error) {
+		a := archive.New(c, g.timeout())
+		o := client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent}
+		put := func() (*client.Block, error) {
 			ctx, cancel := g.bound(ctx)
 			defer cancel()
-			return c.Put(ctx, cmd.Name, data, client.PutOptions{IfRevision: cmd.IfRevision.Revision, IfAbsent: cmd.IfAbsent})
-		})
+			return c.Put(ctx, cmd.Name, data, o)
+		}
+		var b *client.Block
+		var old archive.Predecessor
+		if cmd.Replace || cmd.IfAbsent {
+			b, old, err = a.Replace(ctx, cmd.Name, put)
+		} else if o.Guard, err = a.Guard(ctx, cmd.Name); err == nil {
+			b, err = put()
+		}
 		if err != nil {
 			return adviseReplace(err)
 		}
 		warnOfReplacement(cmd.Name, old, false)
-		warnIfLate(b)
+		warnOfDoubts(b)
 		if err := cmd.export(b); err != nil {
 			return err
 		}
 		if b.Gap {
 			warn("%v, so the condition was judged without what its lost terms saved; if that returns and clashes with this write, \"lanternpost findings\" will say so", client.ErrGap)
 		}
-		return g.print(resultOf(b), "saved revision %v (%v)", b.Revision, size(b.Size))
+		return cmd.delivered(g.print(resultOf(b), "saved revision %v (%v)", b.Revision, size(b.Size)), b.Doubts())
 	})
 }
 
@@ -131,13 +136,15 @@ func (cmd *getCommand) Run(ctx context.Context, g *globals) error {
 		return badInput("that --proof needs -o FILE, or the bytes and the proof would share stdout")
 	}
 	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
-		o := client.GetOptions{Revision: cmd.Revision.Revision, Strict: cmd.Strict}
-		b, err := c.Get(ctx, cmd.Name, o)
+		if err := g.refuseObject(ctx, c, cmd.Name, `"lanternpost cat" reads it`); err != nil {
+			return err
+		}
+		b, err := c.Get(ctx, cmd.Name, client.GetOptions{Revision: cmd.Revision.Revision, Strict: cmd.Strict})
 		if err != nil {
 			return err
 		}
-		warnOfDoubts(b, cmd.Revision)
-		return cmd.delivered(cmd.deliver(g, b), b.Caveat(o))
+		warnOfDoubts(b)
+		return cmd.delivered(cmd.deliver(g, b), b.Doubts())
 	})
 }
 
@@ -156,10 +163,9 @@ func (cmd *getCommand) deliver(g *globals, b *client.Block) error {
 		revisionResult
 		Fresh    bool `json:"fresh"`
 		Anchored bool `json:"anchored"`
-		Unsure   bool `json:"unconfirmed,omitempty"`
 		Forked   bool `json:"forked"`
 		Gap      bool `json:"gap"`
-	}{resultOf(b), b.Fresh, b.Anchored, b.Unsure, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
+	}{resultOf(b), b.Fresh, b.Anchored, b.Forked, b.Gap}, "wrote revision %v (%v) to %s", b.Revision, size(b.Size), cmd.Output)
 }
 
 // save writes the bytes and the proof together, so that a failure leaves an older pair as it was.
@@ -175,123 +181,32 @@ func (cmd *getCommand) save(b *client.Block) error {
 	return writeFiles(files...)
 }
 
-func warnOfDoubts(b *client.Block, asked revision) {
-	for _, doubt := range doubtsOf(b, asked) {
-		warn("%s", doubt)
-	}
-}
-
-// doubtsOf says what is not known about a proven revision.
-func doubtsOf(b *client.Block, asked revision) (doubts []string) {
-	if b.Gap {
-		doubts = append(doubts, gapAfter(b.Revision))
-	} else if !b.Fresh && asked.IsZero() {
-		doubts = append(doubts, fmt.Sprintf("revision %v is unconfirmed: it is proven, but there may be a newer one", b.Revision))
-	}
-	if b.Unsure && !asked.IsZero() {
-		doubts = append(doubts, fmt.Sprintf("revision %v is unconfirmed: it is proven, but too few members could say whether it has been pruned, or has missed its stamp", b.Revision))
-	}
-	return append(doubts, marksOf(b.Revision, b.Forked, b.Unanchored())...)
-}
-
-// marksOf puts a revision's marks into words.
-func marksOf(r proof.Revision, forked, unanchored bool) (doubts []string) {
-	if unanchored {
-		doubts = append(doubts, fmt.Sprintf("revision %v is unanchored: its proof is valid, but nothing shows when it was made", r))
-	}
-	if forked {
-		doubts = append(doubts, fmt.Sprintf("revision %v is forked: its cohort also signed other bytes; see \"lanternpost findings\"", r))
-	}
-	return doubts
-}
-
-// warnIfLate tells a writer whose revision is not sure to get its stamp.
-func warnIfLate(saved *client.Block) {
-	if !saved.Anchored {
-		warn("revision %v is saved, but perhaps too late for its stamp, so that readers find it unanchored; run the command again to save one that is in time", saved.Revision)
-	}
-}
-
-func warnOfGap(after proof.Revision) { warn("%s", gapAfter(after)) }
-
-func gapAfter(r proof.Revision) string {
-	return fmt.Sprintf("%v: revisions after %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, r)
-}
-
-type logCommand struct {
-	Name string `arg:"" help:"The block's name."`
-	caveatFlag
-}
-
-func (cmd *logCommand) Run(ctx context.Context, g *globals) error {
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
-		history, err := c.Log(ctx, cmd.Name)
-		if err != nil {
-			return err
-		}
-		warnOfHistory(history)
-		return cmd.delivered(g.printHistory(history, history[0].Settled), client.LogCaveat(history))
-	})
-}
-
-// warnOfHistory says what is not known about a block's list of revisions.
-func warnOfHistory(history []*client.Block) {
-	warnOfListGap(history)
-	if !history[0].Settled {
-		warn("this list is unconfirmed: each revision in it is proven, but others may be missing, newer or older")
-	}
-	for _, b := range history {
-		for _, doubt := range marksOf(b.Revision, b.Forked, b.Unanchored()) {
-			warn("%s", doubt)
-		}
-	}
-}
-
-// warnOfListGap says so if lost terms may have held revisions that a block's list lacks.
-func warnOfListGap(history []*client.Block) {
-	if i := slices.IndexFunc(history, func(b *client.Block) bool { return b.Gap }); i >= 0 {
-		warnOfGap(history[i].Revision)
-	} else if oldest := history[len(history)-1]; oldest.ListGap {
-		warn("%v: revisions before %v may have been saved and lost; see \"lanternpost findings\"", client.ErrGap, oldest.Revision)
-	}
-}
-
-// printHistory marks each revision as unconfirmed if the list that it comes from is.
-// If that list has a gap, the oldest says so, even if it was written since.
-func (g *globals) printHistory(history []*client.Block, confirmed bool) error {
-	type result struct {
-		revisionResult
-		Unconfirmed bool `json:"unconfirmed,omitempty"`
-		Forked      bool `json:"forked,omitempty"`
-	}
-	results, lines := make([]result, len(history)), make([]string, len(history))
-	for i, b := range history {
-		results[i] = result{resultOf(b), !confirmed, b.Forked}
-		results[i].Gap = b.Gap || b.ListGap && i == len(history)-1
-		lines[i] = results[i].String()
-	}
-	return g.print(results, "%s", strings.Join(lines, "\n"))
-}
-
 type deleteCommand struct {
 	Name string `arg:"" help:"The block's name."`
 	// IfRevision makes the delete conditional, as it does a put. See [client.PutOptions].
 	IfRevision revision `placeholder:"R" help:"Only if this is still the newest revision."`
+	caveatFlag
 	proofFlag
 }
 
-func (cmd *deleteCommand) Run(ctx context.Context, g *globals) error {
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+func (cmd *deleteCommand) Run(whole context.Context, g *globals) error {
+	return g.call(whole, func(ctx context.Context, c *client.Client) error {
+		if err := g.resolve(ctx, c, &cmd.Name); err != nil {
+			return err
+		}
 		b, err := c.Delete(ctx, cmd.Name, client.PutOptions{IfRevision: cmd.IfRevision.Revision})
 		if err != nil {
 			return err
 		}
-		warnIfLate(b)
+		warnOfDoubts(b)
 		if err := cmd.export(b); err != nil {
 			return err
 		}
-		defer g.warnOfChunks(ctx, c, cmd.Name)
-		return g.print(resultOf(b), "deleted at revision %v", b.Revision)
+		if history, err := c.Log(ctx, cmd.Name); err == nil && len(history) == 1 {
+			warn(`there was nothing named %q; "lanternpost ls --blocks" lists the names`, cmd.Name)
+		}
+		defer g.tendOrWarn(whole, c, cmd.Name)
+		return cmd.delivered(g.print(resultOf(b), "deleted at revision %v", b.Revision), b.Doubts())
 	})
 }
 
@@ -302,10 +217,17 @@ type pruneCommand struct {
 	// then prunes nothing. Give it first if you are unsure of --keep-from. No journal entry covers the choice;
 	// journal/bugs/archive-46.md and journal/bugs/archive-60.md are about its warnings.
 	DryRun bool `short:"n" help:"List the revisions that would go, and change nothing."`
+	recoveryFlag
+	caveatFlag
 }
 
-func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
-	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+func (cmd *pruneCommand) Run(whole context.Context, g *globals) error {
+	return cmd.connect(whole, g, func(c *client.Client) error {
+		ctx, cancel := g.bound(whole)
+		defer cancel()
+		if err := g.resolve(ctx, c, &cmd.Name); err != nil {
+			return err
+		}
 		history, err := c.Log(ctx, cmd.Name)
 		if err != nil {
 			return err
@@ -320,40 +242,38 @@ func (cmd *pruneCommand) Run(ctx context.Context, g *globals) error {
 		if kept == 0 {
 			return fmt.Errorf("revision %v of %q: %w", cmd.KeepFrom, cmd.Name, errNotIn(history))
 		}
-		if !history[0].Settled {
-			warn("the list of revisions is unconfirmed, so there may be more below %v than are shown or counted", cmd.KeepFrom)
-		}
-		warnOfListGap(history)
-		gap := history[0].ListGap
-		if cmd.DryRun && g.JSON && kept == len(history) && (gap || !history[0].Settled) {
-			return errSeemsEmpty("the list of revisions that would go", gap)
+		warnOfHistory(history)
+		if caveat := listCaveat(history); cmd.DryRun && g.JSON && kept == len(history) && caveat.Err() != nil {
+			return errSeemsEmpty("the list of revisions that would go", caveat)
 		} else if cmd.DryRun {
-			defer g.warnOfChunks(ctx, c, cmd.Name)
-			return g.printHistory(history[kept:], history[0].Settled)
+			return cmd.delivered(g.printVersions(history[kept:], nil, caveat), client.LogCaveat(history))
 		}
 		b, err := c.Prune(ctx, cmd.Name, cmd.KeepFrom.Revision)
 		if err != nil {
 			return err
 		}
-		defer g.warnOfChunks(ctx, c, cmd.Name)
-		warnIfLate(b)
+		defer g.tendOrWarn(whole, c, cmd.Name)
+		warnOfDoubts(b)
 		pruned := len(history) - kept
-		b.Gap = b.Gap || gap
-		return g.print(struct {
+		b.Gap = b.Gap || history[0].ListGap
+		fate := `; they are hidden, and "lanternpost gc" erases them after the retention, unless you cancel`
+		if b.Erases() {
+			fate = ""
+		}
+		err = g.print(struct {
 			revisionResult
-			Pruned int `json:"pruned"`
-		}{resultOf(b), pruned}, "pruned %d revisions, by the order in revision %v", pruned, b.Revision)
+			Pruned int  `json:"pruned"`
+			Erased bool `json:"erased"`
+		}{resultOf(b), pruned, b.Erases()}, "pruned %d revisions, by the order in revision %v%s", pruned, b.Revision, fate)
+		return cmd.delivered(err, b.Doubts())
 	})
 }
 
 // errNotIn returns the error for a revision that a block's list does not have.
 func errNotIn(history []*client.Block) error {
-	err := client.ErrNoRevision
-	if !history[0].Settled {
+	caveat, err := listCaveat(history), client.ErrNoRevision
+	if caveat.Unconfirmed {
 		err = fmt.Errorf("%w: it is not listed, but the list is unconfirmed", client.ErrRefused)
 	}
-	if history[0].ListGap {
-		return fmt.Errorf("%w; %w", err, client.ErrGap)
-	}
-	return err
+	return caveat.Qualify(err)
 }

@@ -14,7 +14,7 @@ func TestTheResultOfAWriteSaysIfItIsNotAnchored(t *testing.T) {
 		`{"revision":"1.1","size":0,"undated":true}`:    {Undated: true},
 		`{"revision":"1.1","size":0,"unanchored":true}`: {},
 	} {
-		b.Revision = proof.Revision{Term: 1, Seq: 1}
+		b.Revision, b.Fresh = proof.Revision{Term: 1, Seq: 1}, true
 		if got, _ := json.Marshal(resultOf(b)); string(got) != want {
 			t.Errorf("the result is %s, want %s", got, want)
 		}

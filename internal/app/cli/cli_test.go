@@ -59,7 +59,7 @@ func TestSizesTakeEitherKindOfUnit(t *testing.T) {
 }
 
 func TestABandwidthInBitsIsNotTakenForBytes(t *testing.T) {
-	for text, inBytes := range map[string]bool{"2MB": true, "2mb": true, "2M": true, "2Mb": false, "2000 Kb ": false, "2Mbps": false, "2 mbit/s": false} {
+	for text, inBytes := range map[string]bool{"2MB": true, "2mb": true, "2M": true, "2 MB/s": true, "2Mb/s": false, "2mb/s": false, "2Mb": false, "2000 Kb ": false, "2Mbps": false, "2 mbit/s": false} {
 		var got bandwidth
 		if err := got.UnmarshalText([]byte(text)); inBytes && got != 2e6 || !inBytes && !strings.Contains(fmt.Sprint(err), "may mean bits") {
 			t.Errorf("%q is %d, %v", text, got, err)

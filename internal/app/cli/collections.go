@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/pasted"
@@ -12,40 +14,39 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// asOwner runs f, which changes the ledger's entry for the home's own collection.
-func (g *globals) asOwner(ctx context.Context, f func(context.Context, *client.Network, proof.Secret) error) error {
-	owner, err := g.identity()
+type registerCommand struct {
+	Invitation  string     `arg:"" help:"From \"lanternpost invite collection\", or a file that has it."`
+	RecoveryKey string     `path:"key" placeholder:"OUT" help:"Where to write the new collection's recovery key, such as a memory stick. By default, recovery.key in the home."`
+	Retention   *retention `placeholder:"30d" help:"How long an order to delete or prune waits before anything is erased."`
+}
+
+func (cmd *registerCommand) Run(ctx context.Context, g *globals) (err error) {
+	if cmd.Invitation, err = g.takeInvitation(cmd.Invitation, record.ForCollections); err != nil {
+		return err
+	}
+	dir, _, err := g.openHome()
 	if err != nil {
 		return err
 	}
-	if g.Collection != nil && *g.Collection != owner.Key() {
-		return fmt.Errorf("%w: only a collection's owner may do that", client.ErrForbidden)
-	}
-	return g.callNetwork(ctx, func(ctx context.Context, c *client.Client) error { return f(ctx, c.Network(), owner) })
-}
-
-type registerCommand struct {
-	Invitation string `arg:"" help:"From \"lanternpost invite collection\"."`
-}
-
-func (cmd *registerCommand) Run(ctx context.Context, g *globals) error {
-	return g.asOwner(ctx, func(ctx context.Context, n *client.Network, owner proof.Secret) error {
-		if err := checkInvitation(cmd.Invitation, n.Genesis(), record.ForCollections); err != nil {
-			return err
-		}
-		used, err := n.Redeem(ctx, owner, cmd.Invitation)
+	return g.callNetwork(ctx, func(ctx context.Context, c *client.Client) error {
+		keyPath := cmp.Or(cmd.RecoveryKey, home.RecoveryPath(dir))
+		used, guarded, err := register(ctx, c, cmd.Invitation, keyPath, (*time.Duration)(cmd.Retention))
 		if err != nil {
 			return err
 		}
-		if dir, err := g.homeDir(n.Genesis()); err == nil {
-			home.NoteRegistered(dir)
+		home.NoteRegistered(dir)
+		result := map[string]any{"collection": c.Collection(), "invitation_used": used}
+		if guarded {
+			result["recovery_key_file"] = keyPath
+			warn("the recovery key is in %s; %s", keyPath, keepOffline)
+		} else if r, err := c.Registration(ctx); cmd.RecoveryKey != "" || err == nil && r.RecoveryKey == (proof.Key{}) {
+			warn(`no recovery key was made, since the collection is not new or the network is below level 7; see "lanternpost recovery"`)
 		}
-		result := map[string]any{"collection": owner.Key(), "invitation_used": used}
 		if !used {
 			warn("the collection is registered already, with the same quota; nothing has changed, and the invitation was not used")
-			return g.print(result, "the collection %v was registered already", owner.Key())
+			return g.print(result, "the collection %v was registered already", c.Collection())
 		}
-		return g.print(result, "registered the collection %v, with the invitation's quota", owner.Key())
+		return g.print(result, "registered the collection %v, with the invitation's quota", c.Collection())
 	})
 }
 
@@ -55,15 +56,19 @@ const grantPrefix = "lpg1-"
 
 type grantCommand struct {
 	Writer proof.Key `arg:"" help:"What \"lanternpost key\" shows in the writer's home. A collection has at most 64 writers besides its owner."`
+	// Prefix and Prune gain no speed. Prefix is off because only the owner knows how its names are divided, and Prune
+	// because few writers need to free space. See journal/retention.md.
+	Prefix string `placeholder:"P" help:"Only for the blocks and folders whose names begin with this."`
+	Prune  bool   `help:"Also let it prune, cancel orders and run gc."`
 }
 
 func (cmd *grantCommand) Run(ctx context.Context, g *globals) error {
-	return g.asOwner(ctx, func(ctx context.Context, n *client.Network, owner proof.Secret) error {
-		grant, err := n.Grant(ctx, owner, cmd.Writer)
+	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+		grant, err := c.Grant(ctx, client.Writer{Key: cmd.Writer, Prefix: cmd.Prefix, Prunes: cmd.Prune})
 		if err != nil {
 			return err
 		}
-		text := fmt.Sprintf("%s%v-%x", grantPrefix, owner.Key(), grant.Signature[:])
+		text := fmt.Sprintf("%s%v-%s", grantPrefix, c.Collection(), home.GrantText(grant))
 		warn(`the writer passes this to "lanternpost accept"`)
 		return g.print(map[string]string{"grant": text}, "%s", text)
 	})
@@ -83,9 +88,9 @@ func (cmd *acceptCommand) Run(g *globals) error {
 		return err
 	}
 	var collection proof.Key
-	grant := &proof.Grant{Writer: writer.Key()}
 	id, signature, _ := strings.Cut(strings.TrimPrefix(pasted.Word(cmd.Grant), grantPrefix), "-")
-	if collection.UnmarshalText([]byte(id)) != nil || grant.Signature.UnmarshalText([]byte(signature)) != nil {
+	grant, err := home.ParseGrant(writer.Key(), signature)
+	if collection.UnmarshalText([]byte(id)) != nil || err != nil {
 		return badInput("not a whole grant in the format %s", grantPrefix)
 	}
 	if !grant.IsFrom(genesis.Network, collection) {
@@ -105,8 +110,8 @@ type revokeCommand struct {
 }
 
 func (cmd *revokeCommand) Run(ctx context.Context, g *globals) error {
-	return g.asOwner(ctx, func(ctx context.Context, n *client.Network, owner proof.Secret) error {
-		if err := n.Revoke(ctx, owner, cmd.Writer); err != nil {
+	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
+		if err := c.Revoke(ctx, cmd.Writer); err != nil {
 			return err
 		}
 		return g.print(map[string]proof.Key{"revoked": cmd.Writer}, "%v may no longer write", cmd.Writer)
@@ -117,17 +122,26 @@ type writersCommand struct{}
 
 func (*writersCommand) Run(ctx context.Context, g *globals) error {
 	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
-		keys, err := c.Network().Writers(ctx, c.Collection())
+		r, err := c.Registration(ctx)
 		if err != nil {
 			return err
 		}
 		type writer struct {
-			ID    proof.Key `json:"id"`
-			Owner bool      `json:"owner"`
+			ID     proof.Key `json:"id"`
+			Owner  bool      `json:"owner"`
+			Prefix string    `json:"prefix,omitempty"`
+			Prunes bool      `json:"prunes,omitempty"`
 		}
-		writers, lines := []writer{{c.Collection(), true}}, []string{c.Collection().String() + "\towner"}
-		for _, key := range keys {
-			writers, lines = append(writers, writer{ID: key}), append(lines, key.String()+"\tby grant")
+		writers, lines := []writer{{ID: r.Owner, Owner: true}}, []string{r.Owner.String() + "\towner"}
+		for _, w := range r.Writers {
+			line := w.Key.String() + "\tby grant"
+			if w.Prefix != "" {
+				line += fmt.Sprintf(", for names that begin with %q", w.Prefix)
+			}
+			if w.Prunes {
+				line += ", and may prune"
+			}
+			writers, lines = append(writers, writer{w.Key, false, w.Prefix, w.Prunes}), append(lines, line)
 		}
 		return g.print(writers, "%s", columns(lines))
 	})

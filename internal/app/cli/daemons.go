@@ -23,6 +23,7 @@ import (
 	"lanternpost.org/lanternpost/internal/base/headroom"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -55,8 +56,8 @@ type nodeFlags struct {
 	// Metrics gives the figures for alerts, and a peer's dashboard. The gain was not measured. It is off because the listener has
 	// no password, and each look at the dashboard costs the network a little. Give it a loopback address when somebody watches the
 	// node, as the units in contrib/systemd do. See journal/dashboard.md, which covers the dashboard's cost and not this flag.
-	Metrics  *string    `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
-	LogLevel slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error."`
+	Metrics  *string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics here at /metrics, and a peer's dashboard at /."`
+	LogLevel *slog.Level `placeholder:"LEVEL" help:"debug, info, warn or error (default: info)."`
 	hostFlag
 }
 
@@ -76,10 +77,11 @@ func (f *nodeFlags) run(ctx context.Context, g *globals, reach func(dir string) 
 	if g.Home == "" {
 		return badInput("a node needs a folder of its own: give --home")
 	}
-	n := node{log: g.logger(f.LogLevel), metrics: newRegistry()}
+	n := node{metrics: newRegistry()}
 	if n.reach, err = reach(g.Home); err != nil {
 		return err
 	}
+	n.log = g.logger(n.reach.LogLevel)
 	listen := n.reach.Listen
 	if len(listen) == 0 {
 		listen = []string{defaultListen}
@@ -131,6 +133,10 @@ type stewardCommand struct {
 	// be backups, and the missing one alone may have the newest blocks. Give it when that one is off for good, and never leave it in
 	// a service file. See journal/one-history.md.
 	Without []proof.Key `placeholder:"ID" help:"Do not wait for this steward, which is off for good. Whatever only it has of the ledger is lost. Repeat for each."`
+	// WithoutPeers lets the ledger go on after a start of most stewards at which under half of the peers are heard. It is off because
+	// only peers can show that the stewards have all come back from backups. Give it when there are no peers yet, or most are off
+	// for good, and never leave it in a service file. See journal/one-history.md.
+	WithoutPeers bool `help:"Do not wait for half of the peers after most stewards have restarted. Never use it after a restore from a backup."`
 }
 
 // stewardListen returns where a steward listens by default. The address that others have for it may be of either family, or a name.
@@ -153,7 +159,7 @@ func (cmd *stewardCommand) Run(ctx context.Context, g *globals) error {
 		}
 		err := steward.Run(ctx, steward.Config{
 			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce,
-			ConsensusListen: cmd.Consensus, Without: cmd.Without, Log: n.log, Metrics: n.metrics,
+			ConsensusListen: cmd.Consensus, Without: cmd.Without, WithoutPeers: cmd.WithoutPeers, Log: n.log, Metrics: n.metrics,
 		})
 		if errors.Is(err, steward.ErrWithout) {
 			return badInput("%w", err)
@@ -178,8 +184,8 @@ type publicGatewayCommand struct {
 	// TLSCert and TLSKey turn on HTTPS, without which anyone on the way can alter the reading room. Neither the gain nor the cost
 	// was measured. It is off because it needs a certificate, and the gateway listens on loopback by default. Give both on a public
 	// address. See journal/gateway.md.
-	TLSCert string `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with the certificate chain in this PEM file. It is read again every minute."`
-	TLSKey  string `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key."`
+	TLSCert string `path:"in" name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with the certificate chain in this PEM file. It is read again every minute."`
+	TLSKey  string `path:"in" name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key."`
 }
 
 func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error) {
@@ -217,7 +223,11 @@ func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error
 func (cmd *gatewayCommand) cacheBytes() int { return max(cmd.CacheMiB, 0) << 20 }
 
 func (cmd *gatewayCommand) openClient(dir string) (*client.Client, error) {
-	return client.OpenCached(dir, cmd.cacheBytes()/4)
+	c, err := client.OpenCached(dir, cmd.cacheBytes()/4)
+	if err == nil {
+		c.Network().HoldDirectory()
+	}
+	return c, err
 }
 
 // listenHTTP also returns the URL at which this machine reaches the listener.
@@ -243,6 +253,7 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 		return err
 	}
 	headroom.Keep()
+	transport.WarnOfSmallBuffer(log)
 	metrics := newRegistry()
 	gateway.CountSetbacks(metrics, c.Network())
 	server := cmd.server(cmd.Listen)

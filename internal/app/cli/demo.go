@@ -25,7 +25,7 @@ const (
 )
 
 type demoCommand struct {
-	File string `arg:"" optional:"" help:"A file of up to 1 MiB to use, instead of a short letter."`
+	File string `arg:"" path:"in" optional:"" help:"A file of up to 1 MiB to use, instead of a short letter."`
 }
 
 // A demo tells the lone holder's story with real processes, in a folder that it removes.

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
+	"regexp"
 	"runtime/debug"
+	"strconv"
 	"strings"
 	"time"
 
@@ -23,23 +27,13 @@ const transferHeapBytes = 128 << 20
 type folderResult struct {
 	Name     string         `json:"name"`
 	Revision proof.Revision `json:"revision"`
-	*caveats
+	*marksResult
 	Others int64     `json:"folders_and_links,omitempty"` // left out if the manifest does not say
 	Files  int64     `json:"files"`
 	Size   int64     `json:"size"`
 	Time   time.Time `json:"time,omitzero"`
 	Title  string    `json:"title,omitempty"`
 	Note   string    `json:"note,omitempty"`
-}
-
-// caveats say how far an answer about a folder can be trusted, as those of get do.
-type caveats struct {
-	Fresh    bool `json:"fresh"`
-	Anchored bool `json:"anchored"`
-	Undated  bool `json:"undated,omitempty"`
-	Unsure   bool `json:"unconfirmed,omitempty"`
-	Forked   bool `json:"forked"`
-	Gap      bool `json:"gap,omitempty"`
 }
 
 func describeFolder(f *archive.Folder) folderResult { return describeSummary(f.Summary()) }
@@ -52,7 +46,7 @@ func describeSummary(s archive.Summary) folderResult {
 	if s.Revision.IsZero() { // it was a dry run
 		return r
 	}
-	r.caveats = &caveats{s.Fresh, s.Anchored, s.Undated, s.Unsure, s.Forked, s.Gap}
+	r.marksResult = describeMarks(s.Doubts().And(client.Caveat{Gap: s.Gap}), s.Fresh, s.Anchored, s.Undated)
 	if s.Date != 0 {
 		r.Time = jsonTime(s.Date.Std())
 	}
@@ -62,17 +56,6 @@ func describeSummary(s archive.Summary) folderResult {
 func (g *globals) withArchive(f func(*archive.Archive) error) error {
 	debug.SetMemoryLimit(transferHeapBytes)
 	return g.connect(func(c *client.Client) error { return f(archive.New(c, g.timeout())) })
-}
-
-// warnOfChunks says what deleting or pruning a folder leaves behind. It asks cohorts that
-// the command did not need, so it comes last, when the work is done and the result is printed.
-func (g *globals) warnOfChunks(ctx context.Context, c *client.Client, name string) {
-	const left = "only its manifests can be dropped: the files' bytes stay on the network, readable and counted in the quota"
-	if added, err := archive.New(c, g.timeout()).Added(ctx, name); added {
-		warn("%q is a folder, and %s", name, left)
-	} else if err != nil {
-		warn("could not find out whether %q has held a folder; if it has, %s; the list of folders gave: %v", name, left, err)
-	}
 }
 
 // replacement returns the warning, if any, for a folder or else a block that has
@@ -117,7 +100,7 @@ type versionFlag struct {
 func (v versionFlag) deliver(ctx context.Context, g *globals, name string, flag caveatFlag, f func(*archive.Folder) error) error {
 	var caveat client.Caveat
 	err := v.open(ctx, g, name, func(folder *archive.Folder) error {
-		caveat = folder.Block.Caveat(client.GetOptions{Revision: v.Revision.Revision})
+		caveat = folder.Doubts()
 		return f(folder)
 	})
 	return flag.delivered(err, caveat)
@@ -125,22 +108,24 @@ func (v versionFlag) deliver(ctx context.Context, g *globals, name string, flag 
 
 func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*archive.Folder) error) error {
 	return g.withArchive(func(a *archive.Archive) error {
-		folder, err := a.Open(ctx, name, client.GetOptions{Revision: v.Revision.Revision})
+		folder, err := a.OpenAny(ctx, name, client.GetOptions{Revision: v.Revision.Revision})
 		if err != nil {
 			return err
 		}
-		warnOfDoubts(folder.Block, v.Revision)
-		if err := v.limit(folder); err != nil {
-			return err
-		}
-		if err = f(folder); errors.Is(err, archive.ErrInflated) {
-			err = fmt.Errorf("%w; if you trust it, say how many to allow with --max-folders", err)
-		}
-		if err != nil && folder.Block.Gap && !errors.Is(err, client.ErrGap) {
-			err = fmt.Errorf("%w; %w", err, client.ErrGap)
-		}
-		return err
+		return v.use(folder, f)
 	})
+}
+
+// use warns of a folder's caveats, and runs f.
+func (v versionFlag) use(folder *archive.Folder, f func(*archive.Folder) error) (err error) {
+	warnOfDoubts(folder.Block)
+	if err := v.limit(folder); err != nil {
+		return err
+	}
+	if err = f(folder); errors.Is(err, archive.ErrInflated) {
+		err = fmt.Errorf("%w; if you trust it, say how many to allow with --max-folders", err)
+	}
+	return client.Caveat{Gap: folder.Block.Gap}.Qualify(err)
 }
 
 // limit applies --max-folders. A manifest that counts its folders and links is held to that count in any case.
@@ -163,16 +148,19 @@ type addCommand struct {
 	Receipt string `path:"out" placeholder:"OUT" help:"Also write the folder's receipt to this file."`
 	Title   string `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
 	Note    string `placeholder:"TEXT" help:"A note on this revision."`
-	// Exclude, DryRun, Resend and Replace set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
+	// Exclude, Ignore, Remove, DryRun, Resend and Replace set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
 	// it.
-	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out what matches, as in .gitignore: '*.tmp' or 'cache/' at any depth, '/build' from the top, '**/old/*.{key,pem}'. A path that leads into DIR works too. If a pattern can mean two things, nothing is added. May be repeated."`
+	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out what matches, as in .gitignore: '*.tmp' or 'cache/' at any depth, '/build' from the top, '**/old/*.{key,pem}'. A path that leads into DIR works too. If a pattern matches nothing or can mean two things, nothing is added. May be repeated."`
+	Ignore  []string `placeholder:"PATTERN" sep:"none" help:"Like --exclude, for a pattern that may match nothing. May be repeated."`
+	Remove  []string `placeholder:"PATH" sep:"none" help:"Confirm that the files of this folder are gone on purpose. Give its path from the top, or . for the top. May be repeated."`
 	DryRun  bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
 	Resend  bool     `help:"Upload everything, even what the network says it has."`
-	Replace bool     `help:"Go ahead even if the name holds a block, or if an empty or partly unmounted folder, or one file, would take the place of a folder with files."`
+	Replace bool     `help:"Go ahead even if the name holds a block, or if an empty or partly emptied folder, or one file, would take the place of a folder with files, or the last revision's index cannot be read."`
 	// MendList ends the gap on the list of folders, and the warnings that come with it. The gain was not measured. It is off
 	// because only the owner knows whether the list is whole: when every add erased the gap, ls left out saved folders with no
 	// warning. Give it with the last of the folders that you add again after a write-off. See journal/bugs/archive-8.md.
 	MendList bool `help:"Afterwards declare the list of folders whole, which ends its gap. Use it once every folder that was lost from the list has been added again."`
+	caveatFlag
 }
 
 func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
@@ -186,10 +174,13 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 	return g.withArchive(func(a *archive.Archive) error {
 		progress, stop := showProgress()
 		o := archive.AddOptions{
-			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, DryRun: cmd.DryRun, Resend: cmd.Resend, Replace: cmd.Replace, Progress: progress,
-			Skipped:   func(path string) { warn("skipped %q: not a file, folder or link", path) },
-			Unmatched: func(pattern string) { warn("--exclude %q matches nothing, so it leaves nothing out", pattern) },
+			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, Ignore: cmd.Ignore, Remove: cmd.Remove, DryRun: cmd.DryRun, Resend: cmd.Resend, Replace: cmd.Replace, Progress: progress,
+			Skipped: func(path string) { warn("skipped %q: not a file, folder or link", path) },
+			Unfinished: func(path string) {
+				warn("skipped %q: it is a part of another file, from a restore that has not finished", path)
+			},
 		}
+		o.Stamps = filepath.Join(dir, "stamps", fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, g.Collection, cmd.Name))))
 		if cmd.DryRun && !g.JSON {
 			o.Added = func(e archive.Entry) { fmt.Println(entryLine(e)) }
 		}
@@ -199,6 +190,8 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			return folderOverQuota(err)
 		} else if _, over := errors.AsType[*archive.QuotaError](err); over {
 			return fmt.Errorf(`%w; leave something out, or have the quota raised and run "lanternpost register" with the new invitation`, err)
+		} else if emptied, ok := errors.AsType[*archive.EmptiedError](err); ok {
+			return fmt.Errorf("%w; if they are gone on purpose, give%s", err, removeFlags(emptied.Folders))
 		} else if errors.Is(err, client.ErrConflict) {
 			return fmt.Errorf(`%w; see what it has with "lanternpost ls", since to add again would put this tree in its place`, err)
 		} else if err != nil {
@@ -209,15 +202,10 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			folderResult
 			Uploaded   int64 `json:"uploaded"` // bytes of files, before compression
 			Diverted   int64 `json:"diverted_chunks,omitempty"`
-			Unlisted   bool  `json:"unlisted,omitempty"`
-			ListGap    bool  `json:"list_gap,omitempty"`
 			HardLinks  int64 `json:"hard_links_not_kept,omitempty"`
 			Attributes int64 `json:"attributes_not_kept,omitempty"`
-		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unlisted != nil, folder.ListGap && !cmd.MendList, folder.Unkept.HardLinks.Count, folder.Unkept.Attributes.Count}
+		}{describeFolder(folder), moved, progress.Diverted.Load(), folder.Unkept.HardLinks.Count, folder.Unkept.Attributes.Count}
 		warnOfAdd(folder, progress)
-		if folder.MountsUnrecorded != nil {
-			warn("the folder is saved, but a later add may misjudge whether its disks are mounted until you run this command again; recording its mount points gave: %v", folder.MountsUnrecorded)
-		}
 		if folder.TitleUnsure {
 			warn("the last revision of %q could not be read, so its title is taken to be %q; if that is wrong, add it again with --title", cmd.Name, folder.Title)
 		}
@@ -225,7 +213,7 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			return g.print(result, "would save %d files, %v, of which %v would have to be uploaded", folder.Files, size(folder.Bytes), size(moved))
 		}
 		warnOfReplacement(cmd.Name, folder.Replaced, true)
-		warnIfLate(folder.Block)
+		warnOf(revisionText(folder.Block.Revision), folder.Doubts())
 		if err := cmd.seeToList(ctx, a, folder); err != nil {
 			return err
 		}
@@ -234,8 +222,32 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 				return fmt.Errorf("revision %v is saved, but its receipt could not be written: %v", folder.Block.Revision, err)
 			}
 		}
-		return g.print(result, "saved revision %v: %d files, %v, of which %v had to be uploaded", folder.Block.Revision, folder.Files, size(folder.Bytes), size(moved))
+		err = g.print(result, "saved revision %v: %d files, %v, of which %v had to be uploaded", folder.Block.Revision, folder.Files, size(folder.Bytes), size(moved))
+		return cmd.delivered(err, folder.Doubts())
 	})
+}
+
+// removeFlags returns the flags that confirm some folders, as a shell takes them.
+func removeFlags(folders []string) (flags string) {
+	for _, dir := range folders {
+		if strings.HasPrefix(dir, "-") {
+			dir = "./" + dir
+		}
+		flags += " --remove " + shellWord(dir)
+	}
+	return flags
+}
+
+var plainWord = regexp.MustCompile(`^[\pL\pN_./+,-]+$`)
+
+func shellWord(text string) string {
+	if plainWord.MatchString(text) {
+		return text
+	} else if printable(text) == text {
+		return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+	}
+	quoted := strconv.Quote(text) // whose escapes bash knows too
+	return "$'" + strings.ReplaceAll(quoted[1:len(quoted)-1], "'", `\'`) + "'"
 }
 
 // warnOfAdd says what an add has not kept, checked or mended.
@@ -260,26 +272,24 @@ const mendListAdvice = `once every folder is listed again, "add --mend-list" end
 // seeToList mends the list of folders if that was asked for, and says what is still wrong with it.
 func (cmd *addCommand) seeToList(ctx context.Context, a *archive.Archive, folder *archive.Folder) error {
 	if folder.Unlisted != nil {
-		warn("the folder is saved and can be read by its name, but ls may leave it out until you run this command again; entering it in the list gave: %v", folder.Unlisted)
+		warn("entering the folder in the list gave: %v", folder.Unlisted)
 	}
 	if cmd.MendList {
 		if err := a.MendList(ctx); err != nil {
 			return fmt.Errorf("revision %v is saved, but could not %v", folder.Block.Revision, err) // not wrapped: something was written
 		}
-	} else if folder.ListGap {
-		warn("the list of folders has a gap, and may have lost other names; %s", mendListAdvice)
 	}
 	return nil
 }
 
-// folderOverQuota replaces the members' advice to delete and prune, which frees none of a folder's chunks.
+// folderOverQuota replaces the members' advice with what suits an add that has stopped half way.
 func folderOverQuota(err error) error {
 	class := client.ErrForbidden
 	if errors.Is(err, client.ErrUnknown) {
 		class = client.ErrUnknown
 	}
 	reason, _, _ := strings.Cut(err.Error()[max(strings.Index(err.Error(), wire.ErrQuota.Error()), 0):], ";")
-	return fmt.Errorf(`%w: %s; the chunks that were uploaded stay and count, and deleting a folder frees none; `+
+	return fmt.Errorf(`%w: %s; the chunks that were uploaded stay and count until gc frees them; `+
 		`have the quota raised, run "lanternpost register" with the new invitation, and run this command again to resume`, class, strings.ReplaceAll(reason, `"`, ""))
 }
 
@@ -297,8 +307,11 @@ func resumable(ctx context.Context, err error, progress *archive.Progress) error
 
 type restoreCommand struct {
 	Name string `arg:"" help:"The name that it was added under."`
-	Dir  string `arg:"" path:"" help:"The folder to write into. Files of the same names are replaced."`
+	Dir  string `arg:"" path:"" help:"The folder to write into. A file there is replaced only if some revision has its bytes at that path."`
 	Path string `path:"once" placeholder:"P" help:"Restore only this file or folder, in its usual place below DIR."`
+	// Sync and Overwrite set the fields of [archive.RestoreOptions], which says why they are off and when to give them.
+	Sync      bool `help:"Also delete what the revision does not have, by the same rule, and succeed only if DIR then matches it."`
+	Overwrite bool `help:"Replace, and with --sync delete, even files whose bytes no revision has. They are then lost."`
 	versionFlag
 	caveatFlag
 }
@@ -306,31 +319,38 @@ type restoreCommand struct {
 func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
 		progress, stop := showProgress()
-		err := folder.Restore(ctx, cmd.Dir, archive.RestoreOptions{Path: cmd.Path, Progress: progress})
+		err := folder.Restore(ctx, cmd.Dir, archive.RestoreOptions{Path: cmd.Path, Sync: cmd.Sync, Overwrite: cmd.Overwrite, Progress: progress})
 		stop()
-		if err != nil {
+		result := struct {
+			folderResult
+			Downloaded int64    `json:"downloaded"`
+			Kept       []string `json:"kept"`
+		}{describeFolder(folder), progress.Moved.Load(), []string{}}
+		if kept, ok := errors.AsType[*archive.KeptError](err); ok && ctx.Err() == nil {
+			if result.Kept = kept.Paths; g.JSON {
+				err = errors.Join(err, g.print(result, ""))
+			}
+			return fmt.Errorf("%w\nmove those away or add them first, or give --overwrite to lose them", err)
+		} else if err != nil {
 			return resumable(ctx, err, progress)
 		}
 		what := fmt.Sprintf("%d files, %v", folder.Files, size(folder.Bytes))
 		if cmd.Path != "" {
 			what = fmt.Sprintf("%q, %v", cmd.Path, size(progress.Total.Load()))
 		}
-		return g.print(struct {
-			folderResult
-			Downloaded int64 `json:"downloaded"`
-		}{describeFolder(folder), progress.Moved.Load()},
-			"restored revision %v to %s: %s", folder.Block.Revision, cmd.Dir, what)
+		return g.print(result, "restored revision %v to %s: %s", folder.Block.Revision, cmd.Dir, what)
 	})
 }
 
 type receiptCommand struct {
-	Name   string `arg:"" help:"The name that the folder was added under."`
+	Name   string `arg:"" help:"The name that the folder was added under, or s3/BUCKET/KEY."`
 	Output string `short:"o" path:"out" required:"" placeholder:"FILE" help:"The file to write."`
 	versionFlag
+	caveatFlag
 }
 
 func (cmd *receiptCommand) Run(ctx context.Context, g *globals) error {
-	return cmd.open(ctx, g, cmd.Name, func(folder *archive.Folder) error {
+	return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
 		if err := writeReceipt(ctx, folder, cmd.Output); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -188,14 +188,9 @@ func (f offerFlags) invite(ctx context.Context, g *globals, offer record.Offer) 
 	}
 	home.MarkInviter(dir)
 	token := record.Invite(genesis.Network, inviter, proof.NewSecret(), offer)
-	return g.print(map[string]any{"invitation": token.String(), "id": token.Hash(genesis.Network)}, "%v", token)
-}
-
-// checkInvitation catches a wrong invitation before anybody waits for the stewards.
-func checkInvitation(text string, genesis *proof.Genesis, purpose record.Purpose) error {
-	token, err := record.ParseToken(text)
-	if err != nil {
-		return err
+	if newer, err := home.Genesis(dir); err == nil { // the stewards may just have told of a change
+		genesis = newer
 	}
-	return token.Check(genesis, purpose)
+	token.Genesis = toEnclose(*genesis)
+	return g.print(map[string]any{"invitation": token.String(), "id": token.Hash(genesis.Network)}, "%v", token)
 }

@@ -193,10 +193,7 @@ func visit(own *client.Client, dir string, collection proof.Key) (*client.Client
 		return own, nil
 	}
 	grant, err := home.Grant(dir, collection)
-	if err != nil || grant == nil {
-		return own.In(collection), err
-	}
-	return own.In(collection).WithGrant(grant), nil
+	return own.In(collection).WithGrant(grant), err
 }
 
 // call is connect for work that --timeout bounds as a whole.

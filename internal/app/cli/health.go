@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 )
 
 type findingsCommand struct{}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -183,6 +183,9 @@ func (cmd *cancelInvitationCommand) Run(ctx context.Context, g *globals) error {
 		if !status.Stopped(makers) {
 			return fmt.Errorf("%w: the invitation %v is cancelled only if %s made it, which its id does not show; give the whole invitation, or have the stewards vote to cancel it",
 				client.ErrUnknown, id, secret.Key().Short())
+		}
+		if err := council.AwaitWitnesses(link, v); err != nil {
+			return fmt.Errorf("cancel invitation %v: %w", id, fromStewards(err))
 		}
 		return g.print(map[string]proof.Hash{"cancelled": id}, "cancelled the invitation %v", id)
 	})

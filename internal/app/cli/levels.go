@@ -10,8 +10,8 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
-	"lanternpost.org/lanternpost/internal/protocol/council"
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -60,9 +60,16 @@ const raisePatience = 30 * time.Second
 
 // raiseToNewest votes with the key of every steward of a local network until that is at this program's level.
 func raiseToNewest(ctx context.Context, n *localnet.Network) error {
-	if record.FirstLevel(n.Genesis) == record.NewestLevel {
-		return nil
+	for level := record.FirstLevel(n.Genesis) + 1; level <= record.NewestLevel; level++ {
+		if err := raiseTo(ctx, n, level); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// raiseTo makes one such step, with a patience of its own, unless the network is that far already.
+func raiseTo(ctx context.Context, n *localnet.Network, level record.Level) error {
 	ctx, cancel := context.WithTimeout(ctx, raisePatience)
 	defer cancel()
 	g := &globals{Home: n.Home()}
@@ -70,7 +77,7 @@ func raiseToNewest(ctx context.Context, n *localnet.Network) error {
 		return g.withCouncil(ctx, func(link rpc.Link, v *proof.Verifier) error {
 			levels, err := survey.Surveyor{Verifier: v}.Levels(link)
 			switch {
-			case err != nil || levels.Level >= record.NewestLevel:
+			case err != nil || levels.Level >= level:
 				return err
 			case !levels.Raisable:
 				return errors.New(levels.Obstacle)

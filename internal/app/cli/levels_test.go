@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )

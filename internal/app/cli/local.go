@@ -11,6 +11,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -34,6 +35,9 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 		args := []string{string(node.Role), "--home", node.Dir, "--genesis", n.GenesisFor(node), "--listen", node.Listen}
 		if node.Role == localnet.Steward {
 			args = append(args, "--consensus", node.Consensus)
+			if !home.Unused(node.Dir) && !n.HasWitness() { // its founding was interrupted
+				args = append(args, "--without-peers")
+			}
 			for _, lost := range n.LostStewards {
 				if lost.Name != node.Name {
 					args = append(args, "--without", lost.ID.String())
@@ -67,14 +71,17 @@ func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) err
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	token := invitation(n, record.Offer{For: record.ForCollections, QuotaBytes: localQuotaBytes})
+	replaced := false
 	register := func(ctx context.Context) error {
 		// To register again would lift a quota that the stewards have set.
-		if _, err := c.Network().Writers(ctx, n.Owner.Key()); !errors.Is(err, client.ErrAbsent) {
+		if r, err := c.Registration(ctx); !errors.Is(err, client.ErrAbsent) {
+			replaced = err == nil && r.Owner != n.Owner.Key() // so the home's key can try no write
 			return err
 		}
-		return c.Network().Register(ctx, n.Owner, token)
+		_, _, err := register(ctx, c, token, home.RecoveryPath(n.Dir), nil)
+		return err
 	}
-	if err := insist(ctx, register); err != nil {
+	if err := insist(ctx, register); err != nil || replaced {
 		return err
 	}
 	var working []proof.Prefix

@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"text/tabwriter"
@@ -15,7 +12,7 @@ import (
 )
 
 type lsCommand struct {
-	Name   string `arg:"" optional:"" help:"A folder whose files to list."`
+	Name   string `arg:"" optional:"" help:"A folder whose files to list, or FOLDER/PATH for a part of it."`
 	Blocks bool   `help:"List every block by name, with its revision and size. A folder counts as one block, its manifest."`
 	Prefix string `placeholder:"P" help:"With --blocks, only names that begin with this. Those under .lanternpost/ are left out unless it begins with that."`
 	versionFlag
@@ -33,11 +30,8 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 		return badInput("--prefix needs --blocks")
 	}
 	if cmd.Name != "" {
-		return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
-			if g.JSON {
-				return cmd.listFilesAsJSON(ctx, folder)
-			}
-			return listFiles(ctx, folder)
+		return cmd.deliverEntry(ctx, g, cmd.Name, "", cmd.caveatFlag, func(folder *archive.Folder, from archive.Entry) error {
+			return cmd.listFiles(ctx, g, folder, from)
 		})
 	}
 	if !cmd.Revision.IsZero() {
@@ -53,22 +47,20 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 	})
 }
 
-// doubts returns a folder's caveats, or nil if there is nothing to beware of.
-func (cmd *lsCommand) doubts(folder *archive.Folder) *caveats {
-	if folder.Block.Caveat(client.GetOptions{Revision: cmd.Revision.Revision}).Err() == nil {
+// doubtsOf returns a folder's marks, or nil if there is nothing to beware of.
+func doubtsOf(folder *archive.Folder) *marksResult {
+	if folder.Doubts().Err() == nil {
 		return nil
 	}
-	return describeFolder(folder).caveats
+	return describeFolder(folder).marksResult
 }
 
 func warnOfList(list *archive.List) {
-	if list.Gap {
-		warn("%v: folders may be missing from this list; see \"lanternpost findings\"; %s", client.ErrGap, mendListAdvice)
-	} else if list.Unconfirmed {
-		warn("this list is unconfirmed: too few members answered, and folders may be missing from it")
+	if warnOf("this list", list.Doubts()); list.Gap {
+		warn("%s", mendListAdvice)
 	}
 	for _, name := range list.Unread {
-		warn("%q is left out: its newest revision may have been lost", name)
+		warn("%q is left out: its newest revision may have been lost; add it again, or delete it", name)
 	}
 	for _, name := range list.Unanswered {
 		warn("%q is left out: its newest revision could not be read", name)
@@ -76,39 +68,27 @@ func warnOfList(list *archive.List) {
 	for _, name := range list.Newer {
 		warn("%q is left out: it has a newer format than this program knows, so upgrade", name)
 	}
-	if marks := (client.Caveat{Forked: list.Forked, Unanchored: list.Unanchored}); marks.Err() != nil {
-		warn("folders may be missing from this list: %v; see \"lanternpost findings\"", marks)
-	}
 	for _, name := range list.Doubted {
 		warn("%q is left out: it was deleted or replaced by a revision that is in doubt, as its log shows", name)
 	}
 	for _, f := range list.Folders {
-		b := client.Block{Revision: f.Revision, Fresh: f.Fresh, Anchored: f.Anchored, Undated: f.Undated, Forked: f.Forked, Gap: f.Gap}
-		for _, doubt := range doubtsOf(&b, revision{}) {
-			warn("%q: %s", f.Name, doubt)
-		}
+		warnOf(fmt.Sprintf("revision %v of %q", f.Revision, f.Name), f.Doubts())
 	}
 }
 
-// errSeemsEmpty takes the place of an empty list in JSON, which a script would take for certain.
-func errSeemsEmpty(what string, gap bool) error {
-	err := fmt.Errorf("%w: %s has nothing in it, but that is not confirmed", client.ErrRefused, what)
-	if gap {
-		return fmt.Errorf("%w; %w", err, client.ErrGap)
-	}
-	return err
+// onItems returns the marks by which the items of a list say that it may lack others. An item's own revision is not forked or unanchored for that.
+func onItems(ofList client.Caveat) client.Caveat {
+	return client.Caveat{Unconfirmed: ofList.Unconfirmed || ofList.Forked || ofList.Unanchored, Gap: ofList.Gap}
 }
 
 func (g *globals) printFolders(list *archive.List) error {
-	mayLack := list.Forked || list.Unanchored // those marks are not on the folders that are shown
-	whole := !list.Gap && !list.Unconfirmed && len(list.Newer) == 0 && !mayLack
 	if g.JSON && len(list.Folders) == 0 && list.Caveat().Err() != nil {
-		return errSeemsEmpty("the list of folders", list.Gap)
+		return errSeemsEmpty("the list of folders", list.Caveat())
 	}
-	results := make([]folderResult, len(list.Folders))
+	results, ofList := make([]folderResult, len(list.Folders)), onItems(list.Doubts())
 	for i, f := range list.Folders {
-		f.Fresh, f.Gap, f.Unsure = f.Fresh && whole, f.Gap || list.Gap, f.Unsure || mayLack
 		results[i] = describeSummary(f)
+		results[i].marksResult = describeMarks(f.Doubts().And(ofList), f.Fresh && ofList.Err() == nil, f.Anchored, f.Undated)
 	}
 	if g.JSON {
 		return g.print(results, "")
@@ -130,41 +110,18 @@ type entryResult struct {
 
 	ExactPath   []byte `json:"path_base64,omitempty"`
 	ExactTarget []byte `json:"target_base64,omitempty"`
-	*caveats
+	*marksResult
 }
 
-func describeEntry(e archive.Entry, doubts *caveats) entryResult {
+func describeEntry(e archive.Entry, doubts *marksResult) entryResult {
 	return entryResult{e.Path, e.Kind, e.Size, jsonTime(e.Modified), e.SHA256, e.Target, exact(e.Path), exact(e.Target), doubts}
 }
 
-// listFiles prints as it goes, so that a tree of any size takes no memory.
-func listFiles(ctx context.Context, folder *archive.Folder) error {
-	out := bufio.NewWriter(os.Stdout)
-	err := folder.Walk(ctx, func(e archive.Entry) error {
-		_, err := fmt.Fprintln(out, entryLine(e))
-		return err
-	})
-	return errors.Join(err, out.Flush())
-}
-
-// listFilesAsJSON leaves the list open if it fails part of the way, so that it cannot pass for whole.
-func (cmd *lsCommand) listFilesAsJSON(ctx context.Context, folder *archive.Folder) error {
-	out := bufio.NewWriter(os.Stdout)
-	defer out.Flush()
-	separator, doubts := "[", cmd.doubts(folder)
-	err := folder.Walk(ctx, func(e archive.Entry) error {
-		out.WriteString(separator)
-		separator = ","
-		return json.NewEncoder(out).Encode(describeEntry(e, doubts))
-	})
-	switch empty := separator == "["; {
-	case err != nil:
-		return err
-	case empty && cmd.Revision.IsZero() && !folder.Block.Fresh:
-		return errSeemsEmpty(fmt.Sprintf("%q", folder.Name), folder.Block.Gap)
-	case empty:
-		out.WriteString("[")
+func (cmd *lsCommand) listFiles(ctx context.Context, g *globals, folder *archive.Folder, from archive.Entry) error {
+	out, doubts := g.newList(), doubtsOf(folder)
+	err := folder.WalkFrom(ctx, from, func(e archive.Entry) error { return out.add(describeEntry(e, doubts), entryLine(e)) })
+	if err == nil && g.JSON && out.count == 0 && doubts != nil {
+		err = errSeemsEmpty(fmt.Sprintf("%q", folder.Name), folder.Doubts())
 	}
-	out.WriteString("]\n")
-	return out.Flush()
+	return out.end(err)
 }

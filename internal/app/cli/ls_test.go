@@ -62,3 +62,5 @@ func TestAnEmptyListOfFoldersThatMayLackSomeIsRefusedInJSON(t *testing.T) {
 		}
 	}
 }
+
+func (pages) LongPage(context.Context) int { return client.DefaultListLimit }

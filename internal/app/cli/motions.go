@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -48,6 +48,11 @@ func (b ballot) vote(ctx context.Context, g *globals, motion record.Motion, chec
 		result := map[string]any{"carried": carried, "votes": len(voters), "votes_needed": serving.Quorum()}
 		switch {
 		case carried:
+			if motion.Action != record.RaiseLevel { // that is lodged when it takes effect
+				if err := council.AwaitWitnesses(link, v); err != nil {
+					return fmt.Errorf("%v is carried: %w", &motion, fromStewards(err))
+				}
+			}
 			result["votes"] = serving.Quorum()
 			return g.print(result, "voted, and the motion is carried")
 		case b.Withdraw:
@@ -60,7 +65,7 @@ func (b ballot) vote(ctx context.Context, g *globals, motion record.Motion, chec
 // fromStewards gives an error of package council its exit code.
 func fromStewards(err error) error {
 	switch {
-	case errors.Is(err, council.ErrUnconfirmed):
+	case errors.Is(err, council.ErrUnconfirmed), errors.Is(err, council.ErrUnwitnessed):
 		return fmt.Errorf("%w: %w", client.ErrUnknown, err)
 	case errors.Is(err, council.ErrNoVote):
 		return badInput("%w", err)
@@ -103,6 +108,12 @@ type setQuotaCommand struct {
 
 func (cmd *setQuotaCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.vote(ctx, g, record.Motion{Action: record.SetQuota, Subject: proof.Hash(cmd.ID), Bytes: int64(cmd.Quota)}, nil)
+}
+
+type acceptClocksCommand struct{ ballot }
+
+func (cmd *acceptClocksCommand) Run(ctx context.Context, g *globals) error {
+	return cmd.vote(ctx, g, record.Motion{Action: record.AcceptClocks}, nil)
 }
 
 // An epochBallot is a vote on a motion about all that had happened by some epoch.

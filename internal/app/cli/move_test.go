@@ -2,15 +2,12 @@ package cli
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -18,39 +15,20 @@ import (
 func TestAcceptingAHandoverAcceptsNoOtherDoubt(t *testing.T) {
 	handover := survey.Doubt{Handover: true}
 	for i, tc := range []struct {
-		cmd     moveCommand
+		cmd     importFlags
 		salvage client.Salvage
 		ok      bool
 	}{
-		{moveCommand{AcceptGap: true}, client.Salvage{Unsure: []survey.Doubt{handover}}, false},
-		{moveCommand{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover}}, true},
-		{moveCommand{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover, {}}}, false},
-		{moveCommand{AcceptHandover: true}, client.Salvage{Gaps: []survey.Doubt{{}}}, false},
-		{moveCommand{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{{Handover: true, Restarts: true}}}, false},
-		{moveCommand{AcceptRestarts: true}, client.Salvage{Unsure: []survey.Doubt{{Handover: true, Restarts: true}}}, false},
-		{moveCommand{AcceptRestarts: true}, client.Salvage{Unsure: []survey.Doubt{{Restarts: true}}}, true},
-		{moveCommand{AcceptHandover: true, AcceptRestarts: true}, client.Salvage{Writable: errors.New("it runs")}, false},
+		{importFlags{AcceptGap: true}, client.Salvage{Unsure: []survey.Doubt{handover}}, false},
+		{importFlags{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover}}, true},
+		{importFlags{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{handover, {}}}, false},
+		{importFlags{AcceptHandover: true}, client.Salvage{Gaps: []survey.Doubt{{}}}, false},
+		{importFlags{AcceptHandover: true}, client.Salvage{Unsure: []survey.Doubt{{Handover: true, Restarts: true}}}, false},
+		{importFlags{AcceptRestarts: true}, client.Salvage{Unsure: []survey.Doubt{{Handover: true, Restarts: true}}}, false},
+		{importFlags{AcceptRestarts: true}, client.Salvage{Unsure: []survey.Doubt{{Restarts: true}}}, true},
 	} {
-		if err := tc.cmd.judge(&tc.salvage, 0, 0); (err == nil) != tc.ok {
+		if err := tc.cmd.judge("", &tc.salvage, new(importOutcome)); (err == nil) != tc.ok {
 			t.Errorf("case %d: %v", i, err)
-		}
-	}
-}
-
-func TestAMoveFindsTheBlocksThatAnEarlierRunBegan(t *testing.T) {
-	net := prooftest.New(5, 7)
-	cohort, cmd := net.Seat(proof.Prefix{}), &moveCommand{Proofs: t.TempDir()}
-	salvage := new(client.Salvage)
-	for seq, name := range []string{"unshown", "unshown", "shown"} {
-		v, err := net.Verifier().Verify(cohort.Prove(cohort.Propose(name, uint64(1+seq), nil)), net.Now)
-		if err = errors.Join(err, cmd.keep(v), os.WriteFile(filepath.Join(cmd.Proofs, "junk.proof"), nil, 0o644)); err != nil {
-			t.Fatal(err)
-		}
-		salvage.Blocks = [][]*client.Remnant{{{Verified: v}}}
-	}
-	for collection, want := range map[proof.Key][]string{net.Owner.Key(): {"unshown"}, {1}: nil} {
-		if got, err := cmd.begunBefore(collection, salvage); err != nil || !slices.Equal(got, want) {
-			t.Errorf("got %q, and the error %v; want %q", got, err, want)
 		}
 	}
 }
@@ -58,7 +36,7 @@ func TestAMoveFindsTheBlocksThatAnEarlierRunBegan(t *testing.T) {
 func TestAGapIsAcceptedOnlyAfterItsHoldersHaveHadTimeToOffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		timing, began := proof.PublicTiming(), time.Now()
-		salvage, err := (&moveCommand{AcceptGap: true}).list(t.Context(), timing, func() (*client.Salvage, error) {
+		salvage, err := (&moveCommand{importFlags: importFlags{AcceptGap: true}}).list(t.Context(), timing, func() (*client.Salvage, error) {
 			s := &client.Salvage{Gaps: make([]survey.Doubt, 1)}
 			if time.Since(began) > (timing.Handover + timing.Reconcile).Std() {
 				s.Blocks = make([][]*client.Remnant, 1)
@@ -69,4 +47,31 @@ func TestAGapIsAcceptedOnlyAfterItsHoldersHaveHadTimeToOffer(t *testing.T) {
 			t.Errorf("what the holders were about to offer is left behind: %v", err)
 		}
 	})
+}
+
+func TestACollectionThatIsBeingWrittenIsFrozenBeforeItIsMoved(t *testing.T) {
+	net := prooftest.New(3, 4)
+	cohort, writable := net.Seat(proof.Prefix{}), errors.New("it is not frozen")
+	var history []*client.Remnant
+	for _, seq := range []uint64{1, 2} {
+		v, err := net.Verifier().Verify(cohort.Commit("minutes", seq, nil), net.Now)
+		if err != nil {
+			t.Fatal(err)
+		}
+		history = append(history, &client.Remnant{Verified: v})
+	}
+	higher, both := [][]*client.Remnant{history[1:]}, [][]*client.Remnant{history}
+	for what, c := range map[string]struct {
+		listed, again client.Salvage
+		want          bool
+	}{
+		"is at rest":           {client.Salvage{Blocks: both, Writable: writable}, client.Salvage{Blocks: both}, false},
+		"saves a lower write":  {client.Salvage{Blocks: higher, Writable: writable}, client.Salvage{Blocks: both}, true},
+		"is frozen already":    {client.Salvage{Blocks: both}, client.Salvage{Blocks: both}, true},
+		"has an unsure cohort": {client.Salvage{Blocks: higher, Writable: writable, Unsure: make([]survey.Doubt, 1)}, client.Salvage{Blocks: both}, false},
+	} {
+		if first, err := freezesFirst(&c.listed, func() (*client.Salvage, error) { return &c.again, nil }); err != nil || first != c.want {
+			t.Errorf("a collection that %s is frozen first: %v, %v", what, first, err)
+		}
+	}
 }

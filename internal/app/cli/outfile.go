@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/system"
 )
 
 // An outputFile is a file that a command was told to write, and how to write its contents.
@@ -58,7 +59,9 @@ func writeFiles(files ...outputFile) error {
 		} else if err := os.Rename(drafts[i], target); err != nil {
 			return err
 		} else if err := durable.SyncDir(dirOf(target) + "."); errors.Is(err, fs.ErrPermission) {
-			syscall.Sync() // a folder that cannot be read cannot be synced by itself
+			if err := system.SyncAll(); err != nil {
+				return err
+			}
 		} else if err != nil && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
@@ -143,10 +146,7 @@ func writeDraft(path string, old fs.FileInfo, write func(io.Writer) error) error
 
 // inherit gives a draft the group, owner and permissions of the file that it replaces, as far as this user and this file system can.
 func inherit(draft *os.File, old fs.FileInfo) {
-	if s, ok := old.Sys().(*syscall.Stat_t); ok {
-		_ = draft.Chown(-1, int(s.Gid))
-		_ = draft.Chown(int(s.Uid), -1)
-	}
+	system.InheritOwner(draft, old)
 	_ = draft.Chmod(old.Mode().Perm())
 }
 

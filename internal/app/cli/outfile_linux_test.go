@@ -5,9 +5,12 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 func TestAnOutputFileCanGoInAFolderThatCannotBeRead(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Chdir(t.TempDir())
 	if err := os.Chmod(".", 0o333); err != nil {
 		t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -20,6 +21,7 @@ import (
 //	path:"in"       the command reads it
 //	path:"out"      the command replaces it
 //	path:"genesis"  the same, with a genesis, which may take the place of the one that was read
+//	path:"key"      the command makes a recovery key there, unless there is one
 func (g *globals) checkPaths(command *kong.Context) error {
 	given := make(map[*kong.Value]bool)
 	for _, step := range command.Path {
@@ -27,7 +29,7 @@ func (g *globals) checkPaths(command *kong.Context) error {
 		if step.Flag != nil && !slices.Contains(ignoredFlags(command), step.Flag.Name) {
 			v = step.Flag.Value
 		}
-		if v != nil && v.Tag.Has("path") && v.Target.String() == "" {
+		if v != nil && v.Tag.Has("path") && slices.Contains(textsOf(v.Target), "") {
 			return badInput("%s is empty, and must be a path", v.ShortSummary())
 		} else if v != nil && v.Tag.Get("path") == "once" && given[v] {
 			return badInput("%s can be given only once; run the command for each path", v.ShortSummary())
@@ -40,8 +42,10 @@ func (g *globals) checkPaths(command *kong.Context) error {
 	}
 	paths := make(map[string][]string)
 	for _, v := range values {
-		if path := v.Target.String(); v.Tag.Has("path") && path != "" && !(path == "-" && v.Default == "-") { // that one is stdout
-			paths[v.Tag.Get("path")] = append(paths[v.Tag.Get("path")], path)
+		for _, path := range textsOf(v.Target) {
+			if v.Tag.Has("path") && path != "" && !(path == "-" && v.Default == "-") { // that one is stdout
+				paths[v.Tag.Get("path")] = append(paths[v.Tag.Get("path")], path)
+			}
 		}
 	}
 	for _, out := range paths["out"] {
@@ -54,15 +58,41 @@ func (g *globals) checkPaths(command *kong.Context) error {
 			return err
 		}
 	}
+	for _, key := range paths["key"] {
+		if err := g.checkPlace(key, home.RecoveryPath("")); err != nil {
+			return err
+		}
+	}
 	return checkDistinct(paths["out"])
+}
+
+// textsOf returns the strings that an argument has: one, or a list, or an optional one.
+func textsOf(v reflect.Value) (texts []string) {
+	switch v = reflect.Indirect(v); v.Kind() {
+	case reflect.String:
+		return []string{v.String()}
+	case reflect.Slice:
+		for i := range v.Len() {
+			texts = append(texts, textsOf(v.Index(i))...)
+		}
+	}
+	return texts
+}
+
+// checkPlace refuses any of a home's own files but the one that is allowed.
+func (g *globals) checkPlace(out, allowed string) error {
+	if name := g.nameInHome(out); name != "" && name != allowed {
+		return badInput("%s belongs to a home, which keeps its %s there; name another file", out, name)
+	}
+	return nil
 }
 
 // checkOutput refuses an output that is an input, a secret key, or any of a home's own files but the one that is allowed.
 func (g *globals) checkOutput(out string, inputs []string, allowed string) error {
 	if home.HoldsKey(headOf(out)) {
 		return badInput("%s is a secret key, and is never replaced", out)
-	} else if name := g.nameInHome(out); name != "" && name != allowed {
-		return badInput("%s belongs to a home, which keeps its %s there; name another file", out, name)
+	} else if err := g.checkPlace(out, allowed); err != nil {
+		return err
 	}
 	old, err := os.Stat(out)
 	if err != nil || !old.Mode().IsRegular() {
@@ -104,12 +134,14 @@ func headOf(path string) []byte {
 }
 
 // nameInHome returns which of a home's own files or folders a path leads to or into, if any.
-// A home is a folder with a key, or the one in which this command may be about to make one.
+// A home is a folder with a key, a local network's folder, or the one in which this command may be about to make one.
 func (g *globals) nameInHome(path string) string {
 	if target, _, _ := findTarget(path); target != "" {
 		path = target // a link may lead to a file that is yet to be made
 	}
-	return home.OwnName(path, func(dir string) bool { return home.HasKey(dir) || g.Home != "" && dir == home.RealPath(g.Home) })
+	return home.OwnName(path, func(dir string) bool {
+		return home.HasKey(dir) || home.IsHome(dir) || g.Home != "" && dir == home.RealPath(g.Home)
+	})
 }
 
 // sameFile reports whether two paths lead to one file or folder. Under FUSE, exFAT gives each

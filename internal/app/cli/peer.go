@@ -5,24 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
-	"os/signal"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/dashboard"
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
-
-// The leave command and the peer talk through the home, so only the peer's
-// owner can make it leave: one sends leaveSignal to whoever holds the lock, and
-// the other writes home.LeftPath or home.UnaccountedPath before it ends.
-const leaveSignal = syscall.SIGUSR1
 
 type peerFlags struct {
 	nodeFlags
@@ -39,12 +35,14 @@ type peerFlags struct {
 	// is off because a peer that stays hidden gets no datagrams, so cold reads of it are slow, and by UPnP one was reachable
 	// directly after 5 to 14 s. Give it where a program may not open ports in the router. See journal/nat.md.
 	NoPortMapping *bool `help:"If others cannot reach the peer, do not ask the router to forward a port to it (UPnP or NAT-PMP)."`
+
+	madeGood []string // the damage that was found in the settings
 }
 
 // limits returns those of the peer's last start, as the flags change them, and keeps them for the next.
 func (f *peerFlags) limits(dir string) (home.Limits, error) {
 	kept, err := home.PeerLimits(dir)
-	if err != nil {
+	if err = f.noteMadeGood(err); err != nil && (f.MaxDisk == nil || f.MaxBandwidth == nil) {
 		return kept, err
 	}
 	l := kept
@@ -54,10 +52,19 @@ func (f *peerFlags) limits(dir string) (home.Limits, error) {
 	if f.MaxBandwidth != nil {
 		l.BytesPerSecond = int64(*f.MaxBandwidth)
 	}
-	if l == kept {
-		return l, nil
+	if failure := home.SetPeerLimits(dir, l); l != kept { // with the same limits, a peer on a full disk must start
+		return l, failure
 	}
-	return l, home.SetPeerLimits(dir, l)
+	return l, nil
+}
+
+// noteMadeGood keeps for the peer's report an error that came with usable settings, and returns any other.
+func (f *peerFlags) noteMadeGood(err error) error {
+	if !errors.Is(err, home.ErrMadeGood) {
+		return err
+	}
+	f.madeGood = append(f.madeGood, err.Error())
+	return nil
 }
 
 // Below these a peer could not keep up with its own seats.
@@ -78,7 +85,7 @@ type peerCommand struct {
 
 // Help is shown by --help.
 func (*peerFlags) Help() string {
-	return "A peer remembers its limits and how it is reached, until other flags are given. " +
+	return "A peer's home is ~/.lanternpost/peer, unless --home names another. It remembers each flag until it is given another value. " +
 		"To go back to a default, give a flag an empty value, as in --metrics=, or give --no-port-mapping=false."
 }
 
@@ -87,7 +94,7 @@ func (cmd *peerCommand) Run(ctx context.Context, g *globals) error {
 }
 
 type joinCommand struct {
-	Invitation string `arg:"" help:"From \"lanternpost invite peer\"."`
+	Invitation string `arg:"" help:"From \"lanternpost invite peer\", or a file that has it."`
 	peerFlags
 }
 
@@ -95,62 +102,95 @@ func (cmd *joinCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.serve(ctx, g, cmd.Invitation)
 }
 
-func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) error {
+func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) (err error) {
+	if err := g.defaultToPeersHome(); err != nil {
+		return err
+	}
+	if invitation != "" {
+		if invitation, err = g.takeInvitation(invitation, record.ForPeers); err != nil {
+			return err
+		}
+	} else if _, err := home.Genesis(g.Home); g.Genesis == "" && errors.Is(err, home.ErrNoGenesis) {
+		return fmt.Errorf(`%w; run "lanternpost join INVITATION" first, or name the peer's folder with --home`, err)
+	}
 	// Before the home is locked, for from then on the signal may come.
 	leave := make(chan os.Signal, 1)
-	signal.Notify(leave, leaveSignal)
+	system.Leave.Notify(leave)
 	return f.run(ctx, g, f.reach, func(n node) (err error) {
-		if invitation != "" {
-			if err := checkInvitation(invitation, n.genesis, record.ForPeers); err != nil {
-				return err
-			}
+		if kept := home.Invitation(n.dir); invitation == "" {
+			invitation = kept // the peer may have been stopped before it was admitted
+		} else if invitation != kept {
+			_ = home.SetInvitation(n.dir, invitation) // a peer on a full disk must start all the same
 		}
 		if err := errors.Join(removeIfThere(home.LeftPath(n.dir)), removeIfThere(home.UnaccountedPath(n.dir))); err != nil {
 			return err
 		}
 		if _, err := os.Stat(home.LeavingPath(n.dir)); err == nil {
 			n.log.Warn("this peer was told to leave, and goes on leaving; to stay, stop it and delete the file", "file", home.LeavingPath(n.dir))
-			select {
-			case leave <- leaveSignal:
-			default:
-			}
+			goOnLeaving(leave)
 		}
 		limits, err := f.limits(n.dir)
 		if err != nil {
 			return err
 		}
 		n.log.Info("limits, where 0 is none", "max_disk", size(limits.DiskBytes), "max_bandwidth", size(limits.BytesPerSecond))
-		p, err := peer.Open(peer.Config{
+		var page atomic.Pointer[http.Handler] // the dashboard of the latest start
+		return peer.Serve(ctx, peer.Config{
 			Dir: n.dir, Genesis: n.genesis, Listen: n.listen, Announce: n.announce, MapPort: !n.reach.NoPortMapping, Invitation: invitation,
-			MaxDiskBytes: limits.DiskBytes, MaxBytesPerSecond: limits.BytesPerSecond, Log: n.log, Metrics: n.metrics,
-		})
-		if err != nil {
-			return err
-		}
-		// Only now, so that an address which does not work is not kept. A peer on a full disk must start all the same.
-		if kept, _ := home.PeerReach(n.dir); fmt.Sprint(kept) != fmt.Sprint(n.reach) {
+			MaxDiskBytes: limits.DiskBytes, MaxBytesPerSecond: limits.BytesPerSecond, Log: n.log, Metrics: n.metrics, Damage: f.madeGood,
+		}, func(p *peer.Peer) error {
+			// Only now, so that an address which does not work is not kept. A peer on a full disk must start all the same.
 			if err := home.SetPeerReach(n.dir, n.reach); err != nil {
 				n.log.Warn("could not keep the flags for the next start, so give them again then", "err", err)
 			}
-		}
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		if n.web != nil {
-			reader, err := client.Dial(client.Config{Genesis: p.Genesis()}) // the dashboard looks at the network as any reader would
-			if err != nil {
-				stop()
-				_ = p.Run(ctx) // which only closes it
-				return err
+			ctx, stop := context.WithCancel(ctx)
+			defer stop()
+			if n.web != nil {
+				reader, err := client.Dial(client.Config{Genesis: p.Genesis()}) // the dashboard looks at the network as any reader would
+				if err != nil {
+					stop()
+					_ = p.Run(ctx) // which only closes it
+					return err
+				}
+				defer reader.Close()
+				var latest http.Handler = dashboard.New(ctx, dashboard.Config{Client: reader.Client(proof.Secret{}, nil), Peer: p.Usage, Timeout: g.timeout()})
+				if page.Swap(&latest) == nil {
+					n.web.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) { (*page.Load()).ServeHTTP(w, r) })
+				}
 			}
-			defer reader.Close()
-			n.web.Handle("GET /", dashboard.New(ctx, dashboard.Config{Client: reader.Client(proof.Secret{}, nil), Peer: p.Usage, Timeout: g.timeout()}))
-		}
-		return runPeer(ctx, p, n.dir, leave)
+			go forgetInvitation(ctx, p, n.dir)
+			return runPeer(ctx, p, n.dir, leave)
+		})
 	})
 }
 
+// forgetInvitation deletes the kept invitation once it has served, since it may admit others too.
+func forgetInvitation(ctx context.Context, p *peer.Peer, dir string) {
+	for !p.Admitted() {
+		if pause(ctx, pollInterval) != nil {
+			return
+		}
+	}
+	_ = os.Remove(home.InvitationPath(dir)) // usually there is none
+}
+
+// defaultToPeersHome gives a peer a home of its own, if none was named.
+func (g *globals) defaultToPeersHome() (err error) {
+	if g.Home == "" {
+		g.Home, err = userDir("peer")
+	}
+	return err
+}
+
+func goOnLeaving(leave chan<- os.Signal) {
+	select {
+	case leave <- nil:
+	default:
+	}
+}
+
 // runPeer runs p until it ends or, once it is told to leave, until it has handed its data over.
-func runPeer(ctx context.Context, p *peer.Peer, dir string, leave <-chan os.Signal) error {
+func runPeer(ctx context.Context, p *peer.Peer, dir string, leave chan os.Signal) error {
 	home.ReserveLeft(dir)
 	running, stop := context.WithCancel(ctx)
 	defer stop()
@@ -173,7 +213,10 @@ func runPeer(ctx context.Context, p *peer.Peer, dir string, leave <-chan os.Sign
 	}
 	stop()
 	switch runErr := <-ended; {
-	case runErr == nil || errors.Is(runErr, context.Canceled):
+	case errors.Is(runErr, peer.ErrStartAnew) && errors.Is(err, context.Canceled):
+		goOnLeaving(leave)
+		return runErr
+	case runErr == nil || errors.Is(runErr, context.Canceled) || errors.Is(runErr, peer.ErrStartAnew):
 	case err == nil: // a supervisor would restart a peer that failed, and it would join again
 		warn("the peer has left, but did not stop cleanly: %v", runErr)
 	default:
@@ -224,14 +267,19 @@ func removeIfThere(path string) error {
 	return nil
 }
 
+// The leave command and the peer talk through the home, so only the peer's
+// owner can make it leave: one signals whoever holds the lock, and
+// the other writes home.LeftPath or home.UnaccountedPath before it ends.
 type leaveCommand struct{}
 
 func (*leaveCommand) Run(ctx context.Context, g *globals) error {
-	if _, err := os.Stat(home.StorePath(g.Home)); err != nil || g.Home == "" {
-		return badInput("name a peer's folder with --home")
+	if err := g.defaultToPeersHome(); err != nil {
+		return err
+	} else if _, err := os.Stat(home.StorePath(g.Home)); err != nil {
+		return badInput("%w; name a peer's folder with --home", err)
 	}
 	if pid := home.Holder(g.Home); pid != 0 {
-		if err := syscall.Kill(pid, leaveSignal); err != nil {
+		if err := system.Leave.Send(pid); err != nil {
 			return fmt.Errorf("signal the peer, process %d: %w", pid, err)
 		}
 		warn("waiting while the peer hands its data over; it carries on if you stop waiting, and after a restart")

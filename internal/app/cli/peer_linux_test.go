@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sys/unix"
 
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/storage/home"
 )
@@ -30,7 +30,7 @@ func TestLeaveSaysToKeepTheDisksThoughTheHomeCannotNoteItsDoubts(t *testing.T) {
 	const dirEnv, doubts = "CLI_TEST_LEAVE_FROM", "the store has 1 stretch of its log set aside"
 	if dir := os.Getenv(dirEnv); dir != "" {
 		leave := make(chan os.Signal, 1)
-		signal.Notify(leave, leaveSignal)
+		system.Leave.Notify(leave)
 		lock, err := home.Lock(dir)
 		stopOn(t, err)
 		defer lock.Close()

@@ -18,6 +18,9 @@ func (f *nodeFlags) over(kept home.Reach) home.Reach {
 	if f.Metrics != nil {
 		kept.Metrics = *f.Metrics
 	}
+	if f.LogLevel != nil {
+		kept.LogLevel = *f.LogLevel
+	}
 	return kept
 }
 
@@ -27,5 +30,5 @@ func (f *peerFlags) reach(dir string) (home.Reach, error) {
 	if f.NoPortMapping != nil {
 		kept.NoPortMapping = *f.NoPortMapping
 	}
-	return f.over(kept), err
+	return f.over(kept), f.noteMadeGood(err)
 }

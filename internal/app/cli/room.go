@@ -3,6 +3,7 @@ package cli
 import (
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -43,6 +44,9 @@ type readingRoomCommand struct {
 	shelfFlag
 }
 
+// roomPart is what the address of a gateway's reading room, or of a page in it, has after that of the gateway.
+var roomPart = regexp.MustCompile(`(/read(/|/reading-room\.html)?)?([?#].*)?$`)
+
 func (cmd *readingRoomCommand) Run(g *globals) error {
 	if u, err := url.Parse(cmd.Gateway); cmd.Gateway != "" && (err != nil || u.Host == "" || !slices.Contains([]string{"http", "https"}, u.Scheme)) {
 		return badInput("--gateway %q: want an address that begins with http:// or https://", cmd.Gateway)
@@ -55,7 +59,7 @@ func (cmd *readingRoomCommand) Run(g *globals) error {
 	if err != nil {
 		return err
 	}
-	if err := writeFiles(fileOf(cmd.Output, room.Standalone(genesis, cmd.shelf(usual), cmd.Gateway))); err != nil {
+	if err := writeFiles(fileOf(cmd.Output, room.Standalone(genesis, cmd.shelf(usual), roomPart.ReplaceAllString(cmd.Gateway, "")))); err != nil {
 		return err
 	}
 	return g.print(map[string]any{"page": cmd.Output, "network": genesis.Network}, "wrote %s, which trusts only the network %v; open it in a browser", cmd.Output, genesis.Network)
@@ -71,6 +75,9 @@ func usualCollection(g *globals, genesis *proof.Genesis) (*proof.Key, error) {
 		return nil, nil // with --genesis, the page needs no home
 	} else if _, err := os.Stat(home.IdentityPath(dir)); err != nil {
 		return nil, nil
+	}
+	if taken, grant, err := home.Collection(dir); grant != nil || err != nil {
+		return &taken, err
 	}
 	secret, err := home.Identity(dir)
 	if err != nil {

@@ -27,6 +27,9 @@ const maxNamesShown = 20
 
 func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 	return g.connect(func(c *client.Client) error {
+		if err := g.resolve(ctx, c, &cmd.Name); err != nil {
+			return err
+		}
 		locator := c.Locator()
 		first, cancel := g.bound(ctx)
 		defer cancel()
@@ -34,14 +37,9 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
-		if w.Gap {
-			warnOfGap(w.Revision)
-		}
-		if w.Unconfirmed {
-			warn("too few members confirm that revision %v is the newest", w.Revision)
-		}
+		warnOf(revisionText(w.Revision), client.Caveat{Unconfirmed: w.Unconfirmed, Gap: w.Gap})
 		if w.Unknown {
-			warn("revision %v was not found, which proves no loss: %s", w.Revision, unheard(w.Unheard()))
+			warn("no member shows revision %v, which proves no loss: %s", w.Revision, unheard(w.Unheard()))
 		}
 		h, err := archive.New(c, g.timeout()).Where(ctx, locator, cmd.Name, w)
 		if err != nil {
@@ -94,7 +92,7 @@ func unheard(peers []proof.Key) string {
 	for _, id := range peers {
 		ids = append(ids, id.Short())
 	}
-	return "these peers did not answer, or are still handing it over: " + strings.Join(ids, ", ") + "; try again later"
+	return "these peers did not answer, are still handing it over, or keep a spare copy: " + strings.Join(ids, ", ") + "; try again later"
 }
 
 func someNames(label string, names []string, most int) (lines string) {

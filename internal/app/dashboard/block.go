@@ -100,7 +100,7 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 		page.Verdict.Headline = "This block is deleted. The revision that says so: " + strings.ToLower(page.Verdict.Headline)
 	}
 	if _, err := archive.ParseManifest(page.Where.Data); err == nil {
-		page.Verdict.Severity, page.Verdict.Headline = unknown, "This folder's manifest: "+strings.ToLower(page.Verdict.Headline)
+		page.Verdict = ofManifest(page.Verdict)
 		page.Reasons = []string{`Its files are in other blocks, which this page does not check. "lanternpost where" checks them all.`}
 	}
 
@@ -119,6 +119,14 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 		page.History = append(page.History, r)
 	}
 	return nil
+}
+
+// ofManifest turns the verdict on a block into that on a folder. A sound manifest does not show that the files are sound, but a warning stands.
+func ofManifest(v verdict) verdict {
+	if v.Headline = "This folder's manifest: " + strings.ToLower(v.Headline); v.Severity == good {
+		v.Severity = unknown
+	}
+	return v
 }
 
 // diagnose says how safe a block is, and what it is waiting for.

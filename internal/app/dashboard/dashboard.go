@@ -2,6 +2,7 @@
 //
 //	/                              the network at a glance
 //	/block?collection=ID&name=N    one block: its holders, signers and history
+//	/peers, /collections           what each has room for, and uses
 //
 // Pages are made here and load nothing else. They change nothing and hold no
 // secret, and their policy lets no script run but the one that refreshes them.
@@ -90,6 +91,10 @@ func New(ctx context.Context, c Config) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", d.overview)
 	mux.HandleFunc("GET /block", d.block)
+	mux.Handle("GET /peers", newListing(ctx, d, "peers", func(ctx context.Context) (*client.Roster, error) {
+		return network.Peers(ctx, client.PeersOptions{Most: maxListed})
+	}))
+	mux.Handle("GET /collections", newListing(ctx, d, "collections", network.Collections))
 	return mux
 }
 
@@ -141,8 +146,10 @@ func render(w http.ResponseWriter, status int, name string, page any) {
 	html.WriteTo(w)
 }
 
-// number converts a number of any type.
-func number(n any) float64 { return reflect.ValueOf(n).Convert(reflect.TypeFor[float64]()).Float() }
+// number converts a number of any type, or a pointer to one.
+func number(n any) float64 {
+	return reflect.Indirect(reflect.ValueOf(n)).Convert(reflect.TypeFor[float64]()).Float()
+}
 
 // counted returns "1 copy" or "1,200 copies".
 func counted(n any, one, many string) string {

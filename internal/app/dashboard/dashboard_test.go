@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -93,6 +93,17 @@ func TestABlockWithAGapIsNotShownAsGood(t *testing.T) {
 	}
 }
 
+// The missing members came back whole, but after the write-off.
+func TestACohortWithAGapIsNotShownAsGood(t *testing.T) {
+	whole := survey.CohortStatus{Answered: 7, Writable: 7, Complete: 7}
+	gapped, full := whole, whole
+	gapped.Gap, full.Full, full.Writable = true, 1, 6
+	got := tiles(prooftest.New(5, 7).Genesis, &client.Status{ByCohort: []survey.CohortStatus{whole, gapped, full}})
+	if got[0].Severity != good || got[1].Severity != bad || !strings.Contains(got[1].Hint, "lost earlier terms") || got[2].Severity != mending {
+		t.Errorf("%+v", got)
+	}
+}
+
 // The members who answer may all have missed a later write.
 func TestARevisionThatIsNotConfirmedIsNotShownAsTheNewest(t *testing.T) {
 	seats := make([]proof.Key, 7)
@@ -164,6 +175,15 @@ func TestAFaultInTheHomeIsNotShown(t *testing.T) {
 		New(t.Context(), Config{Client: c}).ServeHTTP(page, httptest.NewRequest("GET", "/block?name=atlas&collection="+c.Collection().String(), nil))
 		if shown := strings.Contains(page.Body.String(), path); page.Code != 500 || shown {
 			t.Errorf("%v gives %d, and whether the path is shown is %v", fault, page.Code, shown)
+		}
+	}
+}
+
+func TestAFoldersPageKeepsTheColourOfAWarning(t *testing.T) {
+	seven := make([]proof.Key, 7)
+	for want, w := range map[severity]*client.Whereabouts{bad: {Holders: seven, Cohort: seven, Gap: true}, unknown: {Holders: seven, Cohort: seven}} {
+		if got := ofManifest(diagnose(w, 5)); got.Severity != want {
+			t.Errorf("%q is %v, want %v", got.Headline, got.Severity, want)
 		}
 	}
 }

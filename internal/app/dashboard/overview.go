@@ -9,7 +9,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/peer"
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -108,9 +108,11 @@ func tiles(g *proof.Genesis, s *client.Status) (tiles []tile) {
 		switch {
 		case c.Answered <= g.Faults():
 			t.Severity, t.Copies, t.Hint = bad, "?", fmt.Sprintf("Only %d members of cohort %v answer, which is too few to say what it holds.", c.Answered, c.Prefix)
-		case c.Complete < g.Threshold || c.Writable < g.Threshold:
+		case c.Gap:
+			t.Severity, t.Hint = bad, t.Hint+" It has lost earlier terms, so what was saved only in those may be missing."
+		case c.Unserved || c.Complete < g.Threshold || c.Writable < g.Threshold:
 			t.Severity = bad
-		case c.Complete < g.CohortSize:
+		case c.Complete < g.CohortSize || c.Termless+c.Full > 0:
 			t.Severity = mending
 		}
 		tiles = append(tiles, t)

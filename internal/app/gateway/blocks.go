@@ -47,8 +47,13 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
 	defer cancel()
 	// HEAD and ?proof fetch the bytes too, so that they name the revision that GET would.
-	b, err := c.Get(ctx, name, t.options())
+	get := func(ctx context.Context, o client.GetOptions) (*client.Block, error) { return c.Get(ctx, name, o) }
+	b, err := readFirmly(ctx, t, get, func(b *client.Block) *client.Block { return b })
 	if err != nil {
+		return err
+	}
+	if err := admit(r, b.Doubts(), b.Revision); err != nil {
+		describe(w, b)
 		return err
 	}
 	body := b.Data
@@ -89,15 +94,14 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 	if query := r.URL.Query(); query.Has("revision") || query.Has("log") {
 		return fmt.Errorf("%w: a write is always of the whole block, and cannot name a revision; If-Match makes it conditional", client.ErrBadInput)
 	}
-	if value := strings.Join(r.URL.Query()["replace"], ","); value != "" && value != "1" && value != "true" {
-		return fmt.Errorf("%w: ?replace=%q is not understood; give ?replace alone, or leave it out", client.ErrBadInput, value)
+	if _, err := switchedOn(r, "replace"); err != nil {
+		return err
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallLimit))
 	if coding := strings.Join(r.Header["Content-Encoding"], ","); r.Method == http.MethodPut && coding != "" && !strings.EqualFold(coding, "identity") {
 		w.Header().Set("Accept-Encoding", "identity")
 		return errEncoded
 	}
-	noFolder := g.lookForFolder(r, c, name)
 	data, err := readBody(r)
 	if err != nil {
 		return err
@@ -105,22 +109,29 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 		return fmt.Errorf("%w: the body holds this gateway's secret token, and whoever can reach the network can read a block", client.ErrBadInput)
 	}
 	http.NewResponseController(w).SetReadDeadline(time.Time{}) // or it would cancel a write that is under way
-	if err := noFolder(); err != nil {
+	if block, err := archive.New(c, g.Timeout).BlockName(r.Context(), name); err != nil {
 		return err
+	} else if block != name {
+		return fmt.Errorf("%w: %q is an S3 object, in the block %q; change it through the S3 gateway", client.ErrBadInput, name, block)
 	}
-	ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
-	defer cancel()
-	b, err := writeIf(ctx, r.Header, c, name, func(o client.PutOptions) (*client.Block, error) {
-		if r.Method == http.MethodDelete {
-			return c.Delete(ctx, name, o)
-		}
-		return c.Put(ctx, name, data, o)
+	b, err := g.unlessFolder(r, c, name, func(guard client.Guard) (*client.Block, error) {
+		ctx, cancel := client.WithTimeout(r.Context(), g.Timeout)
+		defer cancel()
+		return writeIf(ctx, r.Header, c, name, func(o client.PutOptions) (*client.Block, error) {
+			if o.Guard = guard; r.Method == http.MethodDelete {
+				return c.Delete(ctx, name, o)
+			}
+			return c.Put(ctx, name, data, o)
+		})
 	})
 	if err != nil {
 		return err
 	}
 
 	describe(w, b)
+	if err := admitWrite(r, b); err != nil {
+		return err
+	}
 	w.Header().Set("ETag", etag(b.Revision))
 	if r.URL.Query().Has("proof") {
 		file, err := b.Proof.MarshalBinary()
@@ -135,36 +146,19 @@ func (g *gateway) write(w http.ResponseWriter, r *http.Request, c *client.Client
 	return nil
 }
 
-const (
-	// promptBodyBytes is about what TCP sends in its first flight, and so what comes along with the headers.
-	promptBodyBytes = 14 << 10
-	// staleLook is how long a body may take to come before its name is read again, since a folder may have been added meanwhile.
-	staleLook = time.Second
-)
-
-// lookForFolder begins to find out whether a write would hide a folder, and returns a function that waits for the answer.
-func (g *gateway) lookForFolder(r *http.Request, c *client.Client, name string) (wait func() error) {
+// unlessFolder makes a write, unless it would hide a folder and the request has not asked for that.
+func (g *gateway) unlessFolder(r *http.Request, c *client.Client, name string, write func(client.Guard) (*client.Block, error)) (b *client.Block, _ error) {
 	if r.Method != http.MethodPut || r.URL.Query().Has("replace") || r.Header.Get("If-None-Match") == "*" {
-		return func() error { return nil }
+		return write(nil)
 	}
-	ctx, began, answer := r.Context(), time.Now(), make(chan error, 1)
-	look := func() error {
-		_, _, err := archive.New(c, g.Timeout).CheckNoFolder(ctx, name)
-		if errors.Is(err, archive.ErrWouldReplace) {
-			return fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
-		}
-		return err
+	guard, err := archive.New(c, g.Timeout).Guard(r.Context(), name)
+	if err == nil {
+		b, err = write(guard)
 	}
-	if r.ContentLength <= promptBodyBytes || r.ContentLength > proof.MaxBlockBytes || r.Header.Get("Content-Range") != "" {
-		return look // there is nothing to overlap with, or the body may be refused
+	if errors.Is(err, archive.ErrWouldReplace) {
+		err = fmt.Errorf("%w; if you mean to replace it, add ?replace", err)
 	}
-	go func() { answer <- look() }()
-	return func() error {
-		if time.Since(began) > staleLook {
-			return look()
-		}
-		return <-answer
-	}
+	return b, err
 }
 
 func (g *gateway) hasToken(r *http.Request) bool {
@@ -271,7 +265,7 @@ func judge(ctx context.Context, c getter, name string, hasMatch bool, match, non
 		return client.PutOptions{}, err
 	}
 	if !meets(newest.Revision) {
-		return client.PutOptions{}, newest.Caveat(client.GetOptions{}).Qualify(fmt.Errorf("%w: the newest revision is %v", client.ErrConflict, newest.Revision))
+		return client.PutOptions{}, newest.Doubts().Qualify(fmt.Errorf("%w: the newest revision is %v", client.ErrConflict, newest.Revision))
 	}
 	return client.PutOptions{IfRevision: newest.Revision}, nil
 }

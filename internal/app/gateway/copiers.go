@@ -5,16 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"regexp"
 	"strings"
 
 	"lanternpost.org/lanternpost/archive"
 )
 
 // This file tells rclone and wget from other callers, and finds what their addresses stand for. See journal/mirrors.md.
-
-// indexPage is the name under which wget saves a listing.
-const indexPage = "index.html"
 
 // isRclone also knows a download by rclone under another user agent, since no other program gives a GET a Depth.
 func isRclone(r *http.Request) bool {
@@ -26,18 +22,19 @@ func mayBeRclone(r *http.Request) bool { return isRclone(r) || r.Referer() != ""
 
 func isWget(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Wget/") }
 
-var (
-	percentEscape = regexp.MustCompile(`%[[:xdigit:]]{2}`)
-	// keptEscape matches those that wget writes back as they were: a control character or a slash, in capitals.
-	keptEscape = regexp.MustCompile(`%([01][0-9A-F]|2F|7F)`)
+var errRecursion = errors.New("wget cannot make an exact copy of a folder, so it gets no listing and follows no link")
 
-	errMisnamed = errors.New("wget would decode the percent signs in this file's name, and could save it over another; fetch it with wget -O, or use rclone")
-)
-
-// wouldMisname reports whether wget has followed a link to a file whose name it decodes twice, as 1.20 to 1.25 all do.
-func wouldMisname(r *http.Request, name string) bool {
-	return strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.Referer() != "" &&
-		len(percentEscape.FindAllString(name, -1)) > len(keptEscape.FindAllString(name, -1))
+// refuseRecursion refuses wget a listing, or what it has found a link to, and names what to fetch instead.
+// All that wget shows of a refusal is its status line.
+func refuseRecursion(w http.ResponseWriter, r *http.Request) error {
+	advice := fmt.Sprintf("%v. Fetch the folder as one file, with ?format=tar after its address", errRecursion)
+	if strings.HasSuffix(r.URL.Path, "/") && strings.Count(strings.TrimPrefix(r.URL.Path, filesPrefix), "/") > 1 {
+		advice += fmt.Sprintf(", as in %s?format=tar", publicPath(r))
+	}
+	if forbidInStatusLine(w, r, advice) != nil {
+		return errRecursion
+	}
+	return nil
 }
 
 // referred returns how many of a request's segments its Referer ends with, counted from the collection.
@@ -57,7 +54,7 @@ func referred(r *http.Request, segments []string) int {
 	return n
 }
 
-var errAmbiguous = errors.New("two folders have this path; end the mirror's URL with the name of one, with " + wideSlash +
+var errAmbiguous = errors.New("two folders have this path; end the URL with the name of one, with " + wideSlash +
 	" for each slash in it, and give the rest as :webdav:PATH")
 
 // checkMirrored refuses a mirror whose URL is a path in two folders, since nothing says which of them it has followed so far.

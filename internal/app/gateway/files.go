@@ -37,8 +37,12 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 		return err
 	case r.Method == methodPropfind:
 		return g.propfind(w, r, a, segments[1:])
-	case isRclone(r) && strings.HasSuffix(r.URL.Path, "/"):
+	case isRclone(r) && strings.HasSuffix(r.URL.Path, "/") && !wantsWhole(r):
 		return sendToWebDAV(w, r)
+	case isWget(r) && (r.Referer() != "" || strings.HasSuffix(r.URL.Path, "/") && !wantsWhole(r)):
+		return refuseRecursion(w, r)
+	case len(segments) == 1 && wantsWhole(r):
+		return fmt.Errorf("%w: ?format is for one folder, and not for a collection", client.ErrBadInput)
 	case len(segments) == 1:
 		return g.logs.sendWritten(w, func(w http.ResponseWriter) error { return g.serveFolders(w, r, a) })
 	}
@@ -49,15 +53,20 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	// rclone gives its copy the time from a confirmed listing, so it would never replace older bytes.
 	t.strict = t.strict || isRclone(r) && t.revision.IsZero()
 	p, err := g.find(w, r, a, segments[1:], t)
-	if err != nil {
+	changing := t.revision.IsZero() && r.Method == http.MethodGet
+	switch {
+	case err != nil:
 		return err
-	} else if p.file.Kind == archive.Dir {
+	case changing && wantsBarePart(r) && (isRclone(r) || isWget(r) || wantsWhole(r)):
+		return errOtherVersion
+	case changing && isWget(r) && (p.file.Kind == archive.File || wantsWhole(r)):
+		return pin(w, r, p)
+	case wantsWhole(r):
+		return g.serveWhole(w, r, p)
+	case p.file.Kind == archive.Dir:
 		return serveDir(w, r, p.folder, p.file.Entry)
-	} else if wouldMisname(r, p.file.Name()) {
-		return errMisnamed
-	}
-	if t.revision.IsZero() && r.Method == http.MethodGet && (isRclone(r) || isWget(r)) {
-		if p, err = g.keepToVersion(w, r, segments, p); err != nil {
+	case changing && isRclone(r):
+		if p, err = g.keepToListing(w, r, p); err != nil {
 			return err
 		}
 	}
@@ -70,6 +79,9 @@ func (g *gateway) find(w http.ResponseWriter, r *http.Request, a *archive.Archiv
 	if p.folder != nil {
 		describe(w, p.folder.Block) // a 404 for a path is only as good as the folder's revision
 		t.allowCaching(w, p.folder.Block)
+		if err := admit(r, p.folder.Doubts(), p.folder.Block.Revision); err != nil {
+			return p, err
+		}
 	}
 	switch {
 	case err != nil:

@@ -5,7 +5,8 @@
 //	/v1/blocks/COLLECTION/NAME   one block: GET, HEAD, PUT and DELETE
 //	/v1/chunks/COLLECTION/ID     one chunk of a folder, for callers that check it themselves
 //	/v1/folders/COLLECTION       the names of its folders
-//	/files/COLLECTION/NAME/…     stored folders, also by WebDAV
+//	/v1/names/COLLECTION         a page of its blocks
+//	/files/COLLECTION/NAME/…     stored folders, also by WebDAV, or whole as tar or zip
 //	/metrics                     Prometheus metrics
 //
 // The gateway verifies all that it serves. A caller who does not trust it can
@@ -26,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"lanternpost.org/lanternpost/archive"
@@ -70,6 +72,8 @@ type gateway struct {
 	nameSegments *recent.Map[headKey, int] // how many names were tried for the last folder found under a first segment, if more than one
 	chunks       *archive.Cache
 	files        *recent.Cache[fileKey, *file]
+	listings     *semaphore.Weighted
+	zips         *semaphore.Weighted
 	warnings     *rate.Limiter
 }
 
@@ -79,6 +83,7 @@ func New(c Config) http.Handler {
 		Config: c, heads: newHeads(headKey.open), logs: newLogs(max(c.CacheBytes/8, leastLogBytes)),
 		archives: recent.New[string, *archive.Archive](maxCollections), nameSegments: recent.New[headKey, int](maxCollections),
 		chunks: archive.NewCache(max(c.CacheBytes/2, leastChunkCache)), files: recent.NewCache[fileKey, *file](c.CacheBytes / 8 * 3),
+		listings: semaphore.NewWeighted(listingsAtOnce), zips: semaphore.NewWeighted(maxZipBytes),
 		warnings: rate.NewLimiter(rate.Every(time.Second), 60),
 	}
 	measure := newMeter(c.Metrics)
@@ -86,6 +91,7 @@ func New(c Config) http.Handler {
 	chunks := measure("chunks", g.stored(g.chunk))
 	files := measure("files", g.stored(g.file))
 	folders := measure("folders", g.stored(g.folders))
+	names := measure("names", g.stored(g.names))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
 	mux.Handle("GET /genesis.json", g.stored(func(w http.ResponseWriter, r *http.Request) error {
@@ -109,6 +115,8 @@ func New(c Config) http.Handler {
 			chunks.ServeHTTP(w, r)
 		case strings.HasPrefix(r.URL.Path, foldersPrefix):
 			folders.ServeHTTP(w, r)
+		case strings.HasPrefix(r.URL.Path, namesPrefix):
+			names.ServeHTTP(w, r)
 		case r.Method != http.MethodGet && r.Method != http.MethodHead:
 			refuse(w, r, http.StatusMethodNotAllowed, notAllowed(w, "GET, HEAD").Error())
 		default:
@@ -180,6 +188,9 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 		if err == nil {
 			err = serve(w, r)
 		}
+		if r.Method == http.MethodGet || r.Method == http.MethodHead {
+			err = admitAbsence(r, err)
+		}
 		if err != nil {
 			code := status(err)
 			if code >= http.StatusInternalServerError && r.Context().Err() == nil {
@@ -193,10 +204,15 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			if markGap(w, caveat.Gap); caveat.Forked || caveat.Unanchored {
 				mark(w, caveat, false)
 			}
+			if caveat.Unconfirmed {
+				h["Lanternpost-Unsure"] = truth[true]
+			}
 			if cause := causeOf(err); cause != "" {
 				w.Header().Set("Lanternpost-Cause", cause)
 			}
-			refuse(w, r, code, forStrangers(err, code))
+			if h.Del("Content-Disposition"); !refuseWithheld(w, r, err) {
+				refuse(w, r, code, forStrangers(err, code))
+			}
 		}
 	})
 }
@@ -227,7 +243,8 @@ func checkQuery(r *http.Request) error {
 	} else if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
 		return fmt.Errorf("%w: %w", client.ErrBadInput, err)
 	}
-	return nil
+	_, err := switchedOn(r, allowUnconfirmed)
+	return err
 }
 
 var (
@@ -252,13 +269,13 @@ func status(err error) int {
 		return http.StatusGatewayTimeout
 	case is(client.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
-	case is(archive.ErrWouldReplace), is(errAmbiguous), is(errMisnamed):
+	case is(archive.ErrWouldReplace), is(errAmbiguous):
 		return http.StatusConflict
 	case is(client.ErrBadInput):
 		return http.StatusBadRequest
 	case is(wire.ErrQuota), is(wire.ErrFull):
 		return http.StatusInsufficientStorage
-	case is(client.ErrForbidden):
+	case is(client.ErrForbidden), is(errRecursion):
 		return http.StatusForbidden
 	case is(client.ErrConflict), is(errOtherVersion):
 		return http.StatusPreconditionFailed
@@ -299,7 +316,7 @@ func (g *gateway) collection(id string) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.AllowCaveats(), nil // they go out in headers
+	return c.AllowCaveats(), nil // see admit
 }
 
 // terms are what a request says about which revision will do.
@@ -308,11 +325,14 @@ type terms struct {
 	// strict is set by ?strict, and is [client.GetOptions.Strict] for one request. That says what it gains, why it is off and when
 	// to ask for it. See journal/gaps.md.
 	strict bool
+	// lenient says that the request allows caveats, so that no time is spent on being rid of one.
+	lenient bool
 }
 
 func readTerms(r *http.Request) (t terms, err error) {
 	if r.URL.RawQuery != "" {
 		query := r.URL.Query()
+		t.lenient = allowsCaveats(r)
 		if t.strict = query.Has("strict"); query.Has("revision") {
 			if t.revision, err = proof.ParseRevision(query.Get("revision")); err == nil && t.revision.IsZero() {
 				err = errors.New("revisions start at 1.1")
@@ -345,7 +365,8 @@ func describe(w http.ResponseWriter, b *client.Block) {
 	h := w.Header()
 	h["Lanternpost-Revision"] = []string{b.Revision.String()}
 	h["Lanternpost-Fresh"], h["Lanternpost-Unsure"] = truth[b.Fresh], truth[b.Unsure]
-	mark(w, b.Caveat(client.GetOptions{}), b.Undated)
+	mark(w, b.Doubts(), b.Undated)
+	markGap(w, b.Gap) // which is no caveat on a write
 }
 
 // mark sets the headers for the marks on an answer. One that is not anchored is undated only if nothing in it is unanchored.

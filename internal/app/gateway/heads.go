@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/archive"
+	"lanternpost.org/lanternpost/client"
 )
 
 // querySpacing is the least time between two reads of one manifest. A read takes about a tenth of that
@@ -29,7 +30,10 @@ type headKey struct {
 }
 
 func (key headKey) open() (*archive.Folder, error) {
-	return key.archive.Open(context.Background(), key.name, key.options())
+	open := func(ctx context.Context, o client.GetOptions) (*archive.Folder, error) {
+		return key.archive.Open(ctx, key.name, o)
+	}
+	return readFirmly(context.Background(), key.terms, open, func(f *archive.Folder) *client.Block { return f.Block })
 }
 
 func newHeads(open func(headKey) (*archive.Folder, error)) *heads {

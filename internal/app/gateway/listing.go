@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"html/template"
 	"io"
@@ -18,9 +17,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 )
 
-// A listing has plain relative links and nothing else to follow, which is what
-// wget needs. A folder's own index.html is only a file in it, or wget could
-// not find the others.
+// A listing has plain relative links. A folder's own index.html is only a file in it, or nothing would lead to the others.
 var listingPage = template.Must(template.New("").Parse(`
 {{- define "head" -}}
 <!doctype html>
@@ -32,7 +29,9 @@ var listingPage = template.Must(template.New("").Parse(`
 :root { color-scheme: light dark; font: 15px/1.6 system-ui, sans-serif }
 body { max-width: 60rem; margin: 2rem auto; padding: 0 1rem }
 h1 { font-size: 1.25rem } table { width: 100% } a { text-decoration: none }
+h1, td:first-child { overflow-wrap: anywhere }
 td + td { text-align: right; white-space: nowrap; opacity: .7 }
+@media (max-width: 32rem) { td:first-child { width: 55% } td + td { white-space: normal } }
 </style>
 <h1>{{.}}</h1>
 <table>
@@ -80,17 +79,11 @@ const cutShort = "<tr><td>This list was cut short, because the network did not s
 // from a whole one. It goes through the rows twice, so that a folder of any size takes no memory.
 func sendListing(w http.ResponseWriter, r *http.Request, title string, rows func(listing) error) error {
 	var size byteCount
-	sum := sha256.New()
-	if err := writeListing(io.MultiWriter(&size, sum), title, rows); err != nil {
+	if err := writeListing(&size, title, rows); err != nil {
 		return err
 	}
 	// A whole page ends with blanks in the place of the notice, so that one with the notice is always too short.
 	size += byteCount(len(cutShort))
-	if isWget(r) && r.Method == http.MethodGet {
-		if err := refuseToResume(w, r, int64(size), fmt.Sprintf("%x", sum.Sum(nil))); err != nil {
-			return err
-		}
-	}
 	w.Header().Set("Content-Type", listingKind)
 	w.Header().Set("Content-Length", fmt.Sprint(size))
 	if writeListing(w, title, rows) != nil {
@@ -128,21 +121,30 @@ func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archiv
 	if err != nil || endedByCondition(w, r) {
 		return err
 	}
-	return sendListing(w, r, "Folders", func(page listing) error { listFolders(page, list); return nil })
+	return sendListing(w, r, "Folders", func(page listing) error { listFolders(page, list, onward(r, "")); return nil })
 }
 
-func listFolders(page listing, list *archive.List) {
+// onward returns the query for the links of a listing, so that they keep to its revision, if it was asked for one, and to what it allows.
+func onward(r *http.Request, revision string) string {
+	var parts []string
+	if revision != "" && r.URL.Query().Has("revision") {
+		parts = append(parts, "revision="+revision)
+	}
+	if allowsCaveats(r) {
+		parts = append(parts, allowUnconfirmed)
+	}
+	return strings.TrimSuffix("?"+strings.Join(parts, "&"), "?")
+}
+
+func listFolders(page listing, list *archive.List, query string) {
 	for _, f := range list.Folders {
-		page.add(row{f.Name + "/", link(linkName(list, f.Name)) + "/", humanize.IBytes(uint64(f.Bytes)), "revision " + f.Revision.String()})
+		page.add(row{f.Name + "/", link(linkName(list, f.Name)) + "/" + query, humanize.IBytes(uint64(f.Bytes)), "revision " + f.Revision.String()})
 	}
 	for _, name := range list.Unanswered {
-		page.add(row{name + "/", link(linkName(list, name)) + "/", "", "could not be read just now"})
+		page.add(row{name + "/", link(linkName(list, name)) + "/" + query, "", "could not be read just now"})
 	}
 	for _, name := range list.Newer { // a mirror then reports that it cannot follow the link, and keeps its copy
-		page.add(row{name + "/", link(linkName(list, name)) + "/", "", "in a newer format than this gateway knows"})
-	}
-	if !list.Fresh() {
-		page.add(row{Name: "The network cannot confirm this list: there may be more folders, or newer revisions."})
+		page.add(row{name + "/", link(linkName(list, name)) + "/" + query, "", "in a newer format than this gateway knows"})
 	}
 	page.addMarks(list.Caveat())
 }
@@ -170,10 +172,7 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, di
 }
 
 func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.Entry) error {
-	query := ""
-	if r.URL.Query().Has("revision") {
-		query = "?revision=" + folder.Block.Revision.String()
-	}
+	query := onward(r, folder.Block.Revision.String())
 	for e, err := range folder.List(r.Context(), dir) {
 		if err != nil {
 			return err
@@ -188,19 +187,17 @@ func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.
 			page.add(row{e.Name() + " → " + e.Target, "", "", modified})
 		}
 	}
-	if !folder.Block.Fresh && query == "" {
-		page.add(row{Name: "The network cannot confirm this list: there may be a newer revision."})
+	page.addMarks(folder.Doubts())
+	if dir.Path == "" {
+		// This is no link, since a page in a sandbox may start no download.
+		page.add(row{Name: "To get all of this as one file, with its receipt, ask for this address with ?format=tar or ?format=zip."})
 	}
-	page.addMarks(folder.Block.Caveat(client.GetOptions{}))
 	return nil
 }
 
 // addMarks puts into words what a reader of the page would not see in its headers.
 func (l listing) addMarks(c client.Caveat) {
-	if c.Unanchored {
-		l.add(row{Name: "This list rests on an unanchored revision: nothing shows when that was made."})
-	}
-	if c.Forked {
-		l.add(row{Name: "This list rests on a forked revision: the network has also signed another with its number."})
+	for _, sentence := range c.Explain("this list") {
+		l.add(row{Name: strings.ToUpper(sentence[:1]) + sentence[1:] + "."})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"lanternpost.org/lanternpost/archive"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // folders lists the folders of a collection.
@@ -40,7 +41,7 @@ func (g *gateway) list(w http.ResponseWriter, r *http.Request, a *archive.Archiv
 	}
 	w.Header()["Lanternpost-Fresh"] = truth[list.Fresh()]
 	mark(w, list.Caveat(), slices.ContainsFunc(list.Folders, func(f archive.Summary) bool { return f.Undated }))
-	return list, nil
+	return list, admit(r, list.Caveat(), proof.Revision{})
 }
 
 // lists makes one list for each key at a time. Those who wait meanwhile share the next,

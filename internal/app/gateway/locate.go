@@ -142,7 +142,7 @@ func notFound(err error) bool { return err != nil && status(err) == http.StatusN
 //
 // A request's floor is for one of those names. So it looks without the floor, and then holds the folder that it has found to it.
 func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []string, t terms) (place, error) {
-	splits, first, anyRevision := splitsOf(segments), headKey{archive: a, name: segments[0]}, terms{revision: t.revision, strict: t.strict}
+	splits, first, anyRevision := splitsOf(segments), headKey{archive: a, name: segments[0]}, terms{revision: t.revision, strict: t.strict, lenient: t.lenient}
 	needed, _ := g.nameSegments.Get(first)
 	var reads []*headRead
 	var nearest place // the last folder that lacks its path

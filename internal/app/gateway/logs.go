@@ -60,7 +60,10 @@ func (g *gateway) serveLog(w http.ResponseWriter, r *http.Request, c *client.Cli
 		return fmt.Errorf("%w: no member shows revision %v of %q, or a later one", client.ErrRefused, t.floor, name)
 	case t.strict && (gap || !absent && !reply.fresh):
 		return fmt.Errorf("%w: the cohort does not confirm that it can list every revision of %q", client.ErrRefused, name)
-	case absent, endedByCondition(w, r):
+	case absent:
+		return err
+	}
+	if err := admit(r, reply.caveat, proof.Revision{}); err != nil || endedByCondition(w, r) {
 		return err
 	}
 	return g.logs.send(w, reply)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"html"
 	"io"
@@ -16,7 +15,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 )
 
-// This file serves /files as read-only WebDAV (RFC 4918), for programs that keep a mirror.
+// This file serves /files as read-only WebDAV (RFC 4918), for programs that keep a copy.
 //
 // Such a program deletes whatever a listing lacks. So a listing is whole and comes from one confirmed
 // manifest, or else the request fails. That rules out golang.org/x/net/webdav, which looks each entry
@@ -86,8 +85,8 @@ func (g *gateway) propfind(w http.ResponseWriter, r *http.Request, a *archive.Ar
 
 // refuseIfInDoubt turns an absence that has a gap or another caveat into a refusal, since a mirror may have the last copy.
 func refuseIfInDoubt(err error) error {
-	if notFound(err) && (errors.Is(err, client.ErrGap) || client.CaveatOf(err).Err() != nil) {
-		return fmt.Errorf("%w: it may have been saved, so a mirror must not drop its copy: %w", client.ErrRefused, err)
+	if notFound(err) && client.CaveatOf(err).Err() != nil {
+		return fmt.Errorf("%w: it may have been saved, so no copy of it should be dropped: %w", client.ErrRefused, err)
 	}
 	return err
 }
@@ -159,7 +158,7 @@ func ownHref(r *http.Request) string {
 	whole, slash := strings.CutSuffix(r.URL.EscapedPath(), "/")
 	switch {
 	case !mayBeRclone(r):
-		return strings.TrimSuffix(r.Header.Get("X-Forwarded-Prefix"), "/") + whole
+		return strings.TrimSuffix(publicPath(r), "/")
 	case slash:
 		return "."
 	}
@@ -179,14 +178,18 @@ func (e resource) write(w io.Writer, href, query string) {
 }
 
 // sendToWebDAV refuses an HTML listing to rclone, which would follow it with a HEAD for each file, and take any that failed for absent.
-// All that rclone shows of a refusal is its status line, and net/http lets no handler word that, so this writes the reply itself.
 func sendToWebDAV(w http.ResponseWriter, r *http.Request) error {
+	return forbidInStatusLine(w, r, "With --http-url an outage can make rclone delete files, so use WebDAV with the same URL: "+mirrorCommand)
+}
+
+// forbidInStatusLine is for programs that show only the status line of a refusal. net/http lets no handler word that, so this writes the reply itself.
+func forbidInStatusLine(w http.ResponseWriter, r *http.Request, advice string) error {
 	conn, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	const advice = "With --http-url an outage can make rclone delete files, so use WebDAV with the same URL: " + mirrorCommand + "\n"
+	advice += "\n"
 	h := w.Header()
 	h["Cache-Control"] = cacheNever
 	h.Set("Content-Type", "text/plain; charset=utf-8")

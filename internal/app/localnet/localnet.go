@@ -24,7 +24,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/ports"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/proof"
@@ -216,8 +216,12 @@ func (n *Network) resume() (err error) {
 	var displaced []*Node
 	for _, node := range n.Nodes {
 		for _, addr := range node.addrs() {
-			if !n.ports.Retake(*addr) {
-				moved, displaced = append(moved, addr), append(displaced, node)
+			if n.ports.Retake(*addr) {
+				continue
+			}
+			// A change of council is signed, with its addresses. Such a steward cannot start until its port is free, and is missed like any other.
+			if displaced = append(displaced, node); len(n.changes) == 0 || n.council().Seat(node.seated()) < 0 {
+				moved = append(moved, addr)
 			}
 		}
 	}

@@ -182,3 +182,8 @@ func (n *Network) checkExcusable(node *Node) error {
 	}
 	return nil
 }
+
+// HasWitness reports whether any peer may hold an epoch, by which it could show that the stewards have come back from backups.
+func (n *Network) HasWitness() bool {
+	return slices.ContainsFunc(n.All(Peer), func(peer *Node) bool { return home.MayWitness(peer.Dir) })
+}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -194,9 +193,6 @@ func TestASuccessorOfWhomNoFolderKnowsHasNotRetired(t *testing.T) {
 }
 
 func TestAStewardWhosePortIsTakenAfterAReplacementIsFoundOrMissed(t *testing.T) {
-	if knownbug.Open(t, "outside-1007", "the others would wait for it at") {
-		return
-	}
 	n, successor := replaceASteward(t, func(*Network) error { return nil })
 	n = open(t, n.Dir)
 	node, seat := n.All(Steward)[0], n.council()[n.council().Seat(successor)]

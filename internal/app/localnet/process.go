@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
@@ -78,8 +78,12 @@ func (p *Process) Wait() error {
 // after grace, and waits for it.
 func (p *Process) Stop(grace time.Duration) {
 	p.stopped.Store(true)
-	p.Signal(syscall.SIGTERM)
-	p.Signal(syscall.SIGCONT)
+	select {
+	case <-p.exited: // its id may be another's by now
+		return
+	default:
+		_ = system.Stop.Send(p.Pid)
+	}
 	select {
 	case <-p.exited:
 	case <-time.After(grace):
@@ -90,19 +94,19 @@ func (p *Process) Stop(grace time.Duration) {
 
 // stopHolder stops the daemon that runs from dir, though it is not our child.
 func stopHolder(dir string, grace time.Duration) {
-	signal := func(s syscall.Signal) {
-		if pid := home.Holder(dir); pid != 0 {
-			syscall.Kill(pid, s)
-		}
-	}
 	wait := func() {
 		for until := time.Now().Add(grace); home.Holder(dir) != 0 && time.Now().Before(until); {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
-	signal(syscall.SIGTERM)
-	signal(syscall.SIGCONT)
+	if pid := home.Holder(dir); pid != 0 {
+		_ = system.Stop.Send(pid)
+	}
 	wait()
-	signal(syscall.SIGKILL)
+	if pid := home.Holder(dir); pid != 0 {
+		if p, err := os.FindProcess(pid); err == nil {
+			_ = p.Kill()
+		}
+	}
 	wait()
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"lanternpost.org/lanternpost/internal/base/system"
 )
 
 // WriteFile replaces the file at path, making its folder if need be. On return
@@ -48,7 +50,7 @@ func placeNew(from, to string) error {
 		return err
 	}
 	defer dir.Close()
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
+	if err := system.Lock(dir.Fd()); err != nil {
 		return &fs.PathError{Op: "lock", Path: dir.Name(), Err: err}
 	}
 	if _, err := os.Lstat(to); err == nil {

@@ -1,4 +1,4 @@
-// Package knownbug marks the test of an open bug as expected to fail.
+// Package knownbug marks the test of an open bug, or of a limit of the threat model, as expected to fail.
 //
 //	func TestAWriteIsSaved(t *testing.T) {
 //		if knownbug.Open(t, "protocol-1", "too few members could take part") {
@@ -9,8 +9,8 @@
 // A marked test still runs, in a process of its own, so that it may fail, panic or hang.
 // It must fail for its own reason: the mark has a regular expression, which the test's
 // output must match. If the test panics or hangs, the line that says so must match.
-// With KNOWN_BUGS=run in the environment the mark is ignored. Every bug that a mark
-// names is among the README's known issues, and has a file in journal/bugs.
+// With KNOWN_BUGS=run in the environment the mark is ignored. Whatever a mark names has a file
+// in journal/bugs. A bug is listed in docs/known-issues.md, and a limit in docs/design.md.
 package knownbug
 
 import (
@@ -37,16 +37,28 @@ var crash = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
 // whether it has run the test, in which case the caller returns. If the test passed, t fails.
 func Open(t *testing.T, bug, reason string) bool {
 	t.Helper()
-	return expectFailure(t, bug, regexp.MustCompile(reason), t.Errorf)
+	return expectFailure(t, "BUG "+bug, regexp.MustCompile(reason), t.Errorf)
 }
 
 // OpenTimed is Open for a test that goes by the clock. That may pass by chance, so a pass is only logged.
 func OpenTimed(t *testing.T, bug, reason string) bool {
 	t.Helper()
-	return expectFailure(t, bug, regexp.MustCompile(reason), t.Logf)
+	return expectFailure(t, "BUG "+bug, regexp.MustCompile(reason), t.Logf)
 }
 
-func expectFailure(t *testing.T, bug string, reason *regexp.Regexp, passed func(string, ...any)) bool {
+// Limit is Open for a test that asks for more than the threat model promises. Its failure shows where the promises end.
+func Limit(t *testing.T, limit, reason string) bool {
+	t.Helper()
+	return expectFailure(t, "LIMIT "+limit, regexp.MustCompile(reason), t.Errorf)
+}
+
+// LimitTimed is Limit for a test that goes by the clock.
+func LimitTimed(t *testing.T, limit, reason string) bool {
+	t.Helper()
+	return expectFailure(t, "LIMIT "+limit, regexp.MustCompile(reason), t.Logf)
+}
+
+func expectFailure(t *testing.T, mark string, reason *regexp.Regexp, passed func(string, ...any)) bool {
 	t.Helper()
 	// KNOWN_BUGS=run shows a marked test's own failure, in which there is no gain to measure. It is off because the tests of open
 	// bugs would then fail every run. Set it while you work on one. No journal entry covers the variable; each bug's file in
@@ -59,15 +71,15 @@ func expectFailure(t *testing.T, bug string, reason *regexp.Regexp, passed func(
 	var exit *exec.ExitError
 	switch {
 	case !strings.Contains(output, "=== RUN   "+t.Name()+"\n"):
-		t.Errorf("the test of %s did not start: %v\n%s", bug, err, output)
+		t.Errorf("the test of %s did not start: %v\n%s", mark, err, output)
 	case errors.As(err, &exit) && !reason.MatchString(cmp.Or(crash.FindString(output), output)):
-		t.Errorf("the test of %s failed for another reason than %q:\n%s", bug, reason, quoted(output))
+		t.Errorf("the test of %s failed for another reason than %q:\n%s", mark, reason, quoted(output))
 	case errors.As(err, &exit):
-		t.Logf("KNOWN BUG %s: the test failed, as expected:\n%s", bug, gist(output))
+		t.Logf("KNOWN %s: the test failed, as expected:\n%s", mark, gist(output))
 	case strings.Contains(output, "--- SKIP: "+t.Name()+" "):
-		t.Skipf("the test of %s cannot run here:\n%s", bug, gist(output))
+		t.Skipf("the test of %s cannot run here:\n%s", mark, gist(output))
 	default:
-		passed("KNOWN BUG %s: the test passed. If the bug is fixed, remove the mark and the known issue.", bug)
+		passed("KNOWN %s: the test passed. If that is to stay, remove the mark and its line in the documents.", mark)
 	}
 	return true
 }

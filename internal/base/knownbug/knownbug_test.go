@@ -18,7 +18,8 @@ func TestSubject(t *testing.T) {
 	if behaviour == "hangs" {
 		reason = "test timed out"
 	}
-	if mark == "open" && Open(t, "example-1", reason) || mark == "timed" && OpenTimed(t, "example-1", reason) {
+	marks := map[string]func(*testing.T, string, string) bool{"open": Open, "timed": OpenTimed, "limit": Limit, "timed-limit": LimitTimed}
+	if marks[mark] != nil && marks[mark](t, "example-1", reason) {
 		return
 	}
 	switch behaviour {
@@ -52,6 +53,9 @@ func TestAMarkExpectsEveryKindOfFailureAndNoPass(t *testing.T) {
 		{"timed fails otherwise", "", false, "for another reason"},
 		{"timed fails", "", true, "failed, as expected"},
 		{"timed passes", "", true, "the test passed"},
+		{"limit fails", "", true, "KNOWN LIMIT example-1: the test failed, as expected"},
+		{"limit passes", "", false, "the test passed"},
+		{"timed-limit passes", "", true, "the test passed"},
 		{"open fails", "run", false, "the bug shows"},
 		{"open passes", "run", true, "PASS"},
 	} {

@@ -6,8 +6,14 @@ import (
 	"sync"
 )
 
-// Name returns the version that the go command gave this build: its tag, or else its commit.
+// stamp is set by the linker when a release is built. See .goreleaser.yaml.
+var stamp string
+
+// Name returns the release's version, or else the one that the go command gave this build: its tag, or its commit.
 var Name = sync.OnceValue(func() string {
+	if stamp != "" {
+		return stamp
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/bench/work"
 	"lanternpost.org/lanternpost/internal/lab/node"
 )
@@ -23,6 +24,7 @@ func TestMain(m *testing.M) {
 // That checks _etcd/main.go, which go vet does not see; the gain was not measured. Set it after a change to that file or to the
 // workload. See journal/bench.md.
 func TestEveryOpIsMeasuredAndNothingIsLeft(t *testing.T) {
+	slow.EvenIfShort(t)
 	o := Options{
 		Against: os.Getenv("LANTERNLAB_AGAINST"),
 		Ops:     []work.Op{work.Put, work.Get, work.GetFirst}, Sizes: []int{4096}, Duration: 300 * time.Millisecond,

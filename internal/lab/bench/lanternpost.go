@@ -36,7 +36,7 @@ func measureLanternpost(ctx context.Context, dir, profiles string, plan work.Pla
 	system := work.System{Dial: func(clients int) (work.Pool, error) { return dial(bed, dir, clients) }}
 	if profiles != "" {
 		system.Profile = func(op work.Op, size int) (func() error, error) {
-			return bed.Profile(ctx, filepath.Join(profiles, fmt.Sprintf("%s-%d", op, size)))
+			return bed.Profile(ctx, filepath.Join(profiles, fmt.Sprintf("%s-%d", op, size)), bed.Nodes())
 		}
 	}
 	samples, err := work.Run(ctx, plan, system)

@@ -66,6 +66,7 @@ func (c *Census) visit(ctx context.Context, co *cohort) {
 
 	left := 0
 	var denied []proof.Key
+	open := make(map[proof.Key]bool) // for each member that was asked
 	for i, m := range route.Charter.Members {
 		switch c.Duty(m.ID) {
 		case Vacate:
@@ -73,8 +74,9 @@ func (c *Census) visit(ctx context.Context, co *cohort) {
 		case Hold:
 			n, err := c.show(ctx, route.Contact(i), owed[shown[m.ID]:])
 			shown[m.ID] += n
+			open[m.ID] = err == errLacks
 			left += len(owed) - shown[m.ID]
-			if err == errLacks {
+			if errors.Is(err, errLacks) {
 				denied = append(denied, m.ID)
 			}
 		}
@@ -85,10 +87,16 @@ func (c *Census) visit(ctx context.Context, co *cohort) {
 	if co.inquiry != in || in.losses != losses {
 		return
 	}
+	had := in.shown
 	in.shown, in.left = shown, left
 	for _, id := range denied {
 		if co.past != nil && shown[id] < co.past.presumed[id] {
 			in.lost = co.past.lost // the cohort was not whole when it seemed so
+		}
+	}
+	for id := range open {
+		if !in.lost.IsZero() {
+			co.noteRefill(id, in.lost, had[id], shown[id], owed, open[id])
 		}
 	}
 	if left == 0 {
@@ -99,8 +107,11 @@ func (c *Census) visit(ctx context.Context, co *cohort) {
 	}
 }
 
-// errLacks is a peer's own word that it has not got a copy.
-var errLacks = errors.New("it lacks the proof or the bytes")
+// errLacks is a peer's own word that it has not got a copy. It is bare only if the peer has the term open.
+var (
+	errLacks         = errors.New("it lacks the proof or the bytes")
+	errLacksUnopened = fmt.Errorf("%w, and has no open term", errLacks)
+)
 
 // show returns how many of the revisions, from the first, a peer holds, and why not the next.
 func (c *Census) show(ctx context.Context, peer proof.Contact, revisions []saved) (int, error) {
@@ -133,7 +144,9 @@ func (c *Census) ask(peer proof.Contact, batch []saved) []error {
 			head, err := rpc.As[*wire.Head](rpc.NewAnswer(peer, query, reply, err))
 			errs[i] = err
 			if err == nil && (head.Revision != s.revision || !head.Held) {
-				errs[i] = errLacks
+				if errs[i] = errLacks; !head.Open {
+					errs[i] = errLacksUnopened
+				}
 			}
 		})
 	}

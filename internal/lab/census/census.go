@@ -7,7 +7,10 @@
 package census
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -34,6 +37,7 @@ type Config struct {
 	Locate func(context.Context, proof.BlockID) (*wire.Route, error)
 	Caller rpc.Caller
 	Duty   func(proof.Key) Duty
+	Dead   func(proof.Key) bool // may be nil
 	Seen   func(*proof.Charter) // told once of each charter; must not call back
 }
 
@@ -58,6 +62,7 @@ type saved struct {
 	name     string
 	block    proof.BlockID
 	revision proof.Revision
+	size     uint32
 	at       time.Time
 }
 
@@ -69,6 +74,10 @@ type cohort struct {
 	saved   []saved                   // in order of time; only ever appended to
 	inquiry *inquiry
 	past    *inquiry // the latest that ended, if it followed a loss
+
+	seatedAt map[proof.Key]time.Time // when the census first saw each member; replaced, and never changed
+	refills  map[proof.Key]*refill
+	mostDead int // of its members, at any loss
 }
 
 // An inquiry lasts until each seat of a cohort has shown the revisions that it owes.
@@ -117,18 +126,18 @@ func (c *Census) learn(ch *proof.Charter) {
 // seat takes up a later charter, and notes whose places its newcomers have taken.
 func (co *cohort) seat(ch *proof.Charter) {
 	left := slices.DeleteFunc(slices.Clone(co.members), func(id proof.Key) bool { return ch.Seat(id) >= 0 })
-	members, before := []proof.Key(nil), make(map[proof.Key][]proof.Key)
+	members, before, seatedAt := []proof.Key(nil), make(map[proof.Key][]proof.Key), make(map[proof.Key]time.Time)
 	for _, m := range ch.Members {
-		members, before[m.ID] = append(members, m.ID), left
+		members, before[m.ID], seatedAt[m.ID] = append(members, m.ID), left, time.Now()
 		if slices.Contains(co.members, m.ID) {
-			before[m.ID] = co.before[m.ID]
+			before[m.ID], seatedAt[m.ID] = co.before[m.ID], co.seatedAt[m.ID]
 		}
 	}
-	co.term, co.members, co.before = ch.Term, members, before
+	co.term, co.members, co.before, co.seatedAt = ch.Term, members, before, seatedAt
 }
 
 func (co *cohort) half(prefix proof.Prefix) *cohort {
-	h := &cohort{prefix: prefix, term: co.term, members: co.members, before: co.before}
+	h := &cohort{prefix: prefix, term: co.term, members: co.members, before: co.before, seatedAt: co.seatedAt, mostDead: co.mostDead}
 	h.saved = slices.DeleteFunc(slices.Clone(co.saved), func(s saved) bool { return !prefix.Contains(s.block) })
 	if co.inquiry != nil {
 		h.inquire(co.inquiry.lost)
@@ -147,7 +156,7 @@ func (c *Census) Saved(name string, p *proof.Proof) {
 	defer c.mu.Unlock()
 	c.learn(&p.Charter.Charter)
 	co := c.cohortOf(block)
-	co.saved = append(co.saved, saved{name, block, p.Proposal.Revision, time.Now()})
+	co.saved = append(co.saved, saved{name, block, p.Proposal.Revision, p.Proposal.Size, time.Now()})
 }
 
 // Lose records that some peers have just lost all that was saved after since.
@@ -159,6 +168,7 @@ func (c *Census) Lose(peers []proof.Key, since time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, co := range c.cohorts {
+		co.mostDead = max(co.mostDead, c.dead(co))
 		kept := sort.Search(len(co.saved), func(i int) bool { return co.saved[i].at.After(since) })
 		for _, id := range co.members {
 			if gone[id] && kept < len(co.saved) {
@@ -288,4 +298,17 @@ func (c *Census) Landmarks() (names []string) {
 		names = append(names, list[0].name)
 	}
 	return names
+}
+
+// Seating returns a short hash of who sits in each cohort that has a saved revision.
+func (c *Census) Seating() string {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	hash := sha256.New()
+	for _, prefix := range slices.SortedFunc(maps.Keys(c.cohorts), func(a, b proof.Prefix) int { return cmp.Compare(a.Bits, b.Bits) }) {
+		if co := c.cohorts[prefix]; len(co.saved) > 0 {
+			fmt.Fprintln(hash, prefix.Bits, prefix.Len, slices.SortedFunc(slices.Values(co.members), proof.Key.Compare))
+		}
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil)[:4])
 }

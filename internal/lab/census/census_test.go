@@ -12,7 +12,7 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
-const blocks = 40
+const blocks, blockBytes = 40, 10
 
 // A world is one cohort of four, whose members hold everything unless told otherwise.
 type world struct {
@@ -21,6 +21,7 @@ type world struct {
 	charter proof.SignedCharter
 	duties  map[proof.Key]Duty
 	lacking map[proof.Key]bool
+	open    bool
 	block   proof.BlockID
 }
 
@@ -36,7 +37,7 @@ func newWorld(t *testing.T) *world {
 		},
 	})
 	for i := range blocks {
-		p := cohort.Commit(fmt.Sprint(i), 1, nil)
+		p := cohort.Commit(fmt.Sprint(i), 1, make([]byte, blockBytes))
 		w.Saved(p.Proposal.Name, p)
 		w.block = p.Proposal.Block()
 	}
@@ -44,7 +45,7 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) Go(to proof.Contact, request wire.Message, _ time.Duration, done func(wire.Message, error)) {
-	done(&wire.Head{Revision: request.(*wire.Query).Revision, Held: !w.lacking[to.ID]}, nil)
+	done(&wire.Head{Standing: wire.Standing{Open: w.open}, Revision: request.(*wire.Query).Revision, Held: !w.lacking[to.ID]}, nil)
 }
 
 func (w *world) member(i int) proof.Key { return w.charter.Members[i].ID }
@@ -157,5 +158,46 @@ func TestOnlyASeatThatAnExcusedPeerLeftMayBeShort(t *testing.T) {
 		if w.WholeBut(func(proof.Key) bool { return false }) {
 			t.Errorf("when %s, it is whole though nobody is excused", c.name)
 		}
+	}
+}
+
+func TestARefillIsTimedStepByStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, newcomer := newWorld(t), proof.Key{1}
+		w.duties[w.member(0)] = Vacate
+		w.Lose([]proof.Key{w.member(0)}, time.Time{})
+		w.expect("while the dead peer keeps its seat", Repair{blocks, blocks, 1})
+		w.charter.Term++
+		w.charter.Members[0].ID, w.lacking[newcomer] = newcomer, true
+		w.expect("in the handover", Repair{blocks, blocks, 2})
+		w.open = true
+		w.expect("after it", Repair{blocks, blocks, 3})
+		if r := w.Refills()[newcomer]; !r.Unfinished {
+			t.Errorf("while it lacks copies: %+v", r)
+		}
+		w.lacking[newcomer] = false
+		w.expect("once it has them", Repair{blocks, 0, 4})
+		w.CountAll()
+		w.expect("when all are asked again", Repair{blocks, 0, 4})
+		want := Refill{Seated: 2 * time.Second, Opened: 3 * time.Second, Whole: 4 * time.Second, Bytes: blocks * blockBytes}
+		if all := w.Refills(); len(all) != 1 || all[newcomer] != want {
+			t.Errorf("%+v", all)
+		}
+	})
+}
+
+func TestACohortIsQuorumlessOnlyUntilItsDeadAreReplaced(t *testing.T) {
+	w := newWorld(t)
+	w.Dead = func(id proof.Key) bool { return w.duties[id] == Vacate }
+	for seat, want := range []bool{false, true} {
+		w.duties[w.member(seat)] = Vacate
+		if w.Lose([]proof.Key{w.member(seat)}, time.Time{}); w.Quorumless(w.block, 1, false) != want || w.Quorumless(w.block, 1, true) != want {
+			t.Errorf("with %d dead, it is not %v", seat+1, want)
+		}
+	}
+	w.charter.Term++
+	w.charter.Members[0].ID = proof.Key{1}
+	if w.Round(t.Context(), 1); w.Quorumless(w.block, 1, false) || !w.Quorumless(w.block, 1, true) {
+		t.Error("after a replacement, only an answer with a gap is to be set apart")
 	}
 }

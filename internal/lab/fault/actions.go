@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -119,6 +120,9 @@ func (s *strike) begin(ctx context.Context, n *testbed.Node, backup testbed.Back
 		}
 		return n.Start, nil
 	case scenario.Rotate:
+		if s.Lingers {
+			return func() error { return nil }, n.BeginToLeave(ctx)
+		}
 		return func() error {
 			allowed, cancel := context.WithTimeout(ctx, cmp.Or(s.For, leaveTimeout))
 			defer cancel()
@@ -239,10 +243,8 @@ func (s *strike) apply(ctx context.Context, n *testbed.Node, on bool) (uint64, e
 	err := n.Script(ctx, func(script *node.Script) {
 		switch s.Do {
 		case scenario.Lie:
-			script.Lies = f.Lies
-			for _, lie := range s.Lies {
-				count += tally.Lies[lie]
-			}
+			script.Lies, script.Turns = f.Lies, s.turns(&f)
+			count = s.told(tally)
 		case scenario.Flood:
 			script.Flood = liar.Flood{Proofs: f.Proofs, Rate: s.Scale.Of(f.Rate), Strangers: f.Strangers, From: f.From}
 			count = tally.Flooded
@@ -255,6 +257,18 @@ func (s *strike) apply(ctx context.Context, n *testbed.Node, on bool) (uint64, e
 		}
 	})
 	return count, errors.Join(tallyErr, err)
+}
+
+// told counts a liar's lies. If it tells them in turn, each must have played, so that is the count of the rarest.
+func (s *strike) told(tally node.Tally) uint64 {
+	sum, least := uint64(0), uint64(math.MaxUint64)
+	for _, lie := range s.Lies {
+		sum, least = sum+tally.Lies[lie], min(least, tally.Lies[lie])
+	}
+	if s.InTurn > 0 {
+		return least
+	}
+	return sum
 }
 
 // credit records what a liar or flooder has done that the network must report.

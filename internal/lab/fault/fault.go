@@ -13,11 +13,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/lab/census"
 	"lanternpost.org/lanternpost/internal/lab/history"
-	"lanternpost.org/lanternpost/internal/lab/liar"
+	"lanternpost.org/lanternpost/internal/lab/node"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/proof"
@@ -34,6 +35,9 @@ type Config struct {
 	Record func(history.Record)                     // called concurrently
 	Lost   func(peers []proof.Key, since time.Time) // told of lost copies
 	Log    *slog.Logger
+
+	// Filled is the peer that is kept for a fault with [scenario.Fault.Filled], or nil.
+	Filled *testbed.Node
 
 	// AwaitAudits says that the run lasts until every peer that omits copies for good has been reported.
 	AwaitAudits bool
@@ -55,7 +59,9 @@ type Injector struct {
 	drawing      sync.Mutex
 	random       *rand.Rand
 	busyUntil    map[*testbed.Node]time.Duration // by the schedule
-	standingLies map[proof.Key][]liar.Lie        // of the peers that lie for good, until they are replaced
+	standingLies map[proof.Key]*scenario.Fault   // of the peers that lie for good, until they are replaced
+
+	plights atomic.Pointer[map[proof.Key]Plight] // replaced under mu, and never changed
 
 	mu       sync.Mutex
 	duties   map[proof.Key]census.Duty
@@ -69,7 +75,7 @@ func New(c Config) *Injector {
 	return &Injector{
 		Config: c, random: rand.New(rand.NewPCG(c.Seed, 0xfa017)), over: make(chan struct{}),
 		busyUntil: make(map[*testbed.Node]time.Duration), duties: make(map[proof.Key]census.Duty),
-		standingLies: make(map[proof.Key][]liar.Lie),
+		standingLies: make(map[proof.Key]*scenario.Fault),
 	}
 }
 
@@ -119,6 +125,10 @@ func (in *Injector) Omitters() []*testbed.Node {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return slices.Clone(in.omitters)
+}
+
+func (in *Injector) turns(f *scenario.Fault) node.Turns {
+	return node.Turns{From: in.Origin.Add(f.At), Each: f.InTurn}
 }
 
 func (in *Injector) now() time.Duration { return time.Since(in.Origin) }

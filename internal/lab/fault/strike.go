@@ -62,6 +62,11 @@ func (s *strike) draw(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.Fault.Filled {
+		peers = []*testbed.Node{s.Injector.Filled}
+	} else if !s.Shapes() {
+		peers = slices.DeleteFunc(slices.Clone(peers), func(n *testbed.Node) bool { return n == s.Injector.Filled })
+	}
 	if err := errors.Join(s.pick(peers, s.Scale.Of(s.Peers)), s.pick(s.Bed.Stewards(), s.Stewards)); err != nil {
 		return err
 	}
@@ -69,7 +74,7 @@ func (s *strike) draw(ctx context.Context) error {
 		for _, n := range s.victims {
 			s.busyUntil[n] = s.ends()
 			if s.Do == scenario.Lie && s.lasting() {
-				s.standingLies[n.ID] = s.Lies
+				s.standingLies[n.ID] = &s.Fault
 			}
 		}
 	}
@@ -115,6 +120,10 @@ func (s *strike) run(ctx context.Context) {
 	}
 	s.sleep(ctx, s.At)
 	s.Log.Info("fault", "at", s.At, "do", s.Do, "nodes", brief(s.victims))
+	plight := plights[s.Do]
+	if plight != Sound {
+		s.setPlight(ids(s.victims), plight)
+	}
 	for _, n := range s.newcomers {
 		if n.Local {
 			hits.Go(func() {
@@ -130,6 +139,9 @@ func (s *strike) run(ctx context.Context) {
 	s.sleep(ctx, s.ends())
 	lift()
 	hits.Wait()
+	if plight != Sound && !s.lasting() {
+		s.setPlight(ids(s.victims), Sound)
+	}
 	if s.Do == scenario.Lie && !s.lasting() {
 		s.setDuty(census.Hold)
 	}
@@ -166,6 +178,8 @@ func (s *strike) account(ctx context.Context) {
 	switch {
 	case s.Do == scenario.Lie:
 		s.setDuty(census.Excuse)
+	case s.Do == scenario.Rotate && s.Lingers:
+		s.Lost(ids(s.victims), time.Time{})
 	case s.lasting():
 		s.setDuty(census.Vacate)
 		s.Lost(ids(s.victims), time.Time{})

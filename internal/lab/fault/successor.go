@@ -6,6 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/lab/census"
 	"lanternpost.org/lanternpost/internal/lab/history"
+	"lanternpost.org/lanternpost/internal/lab/node"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -16,7 +17,7 @@ import (
 func (in *Injector) ReplaceLiar(ctx context.Context, evicted proof.Key) error {
 	in.drawing.Lock()
 	defer in.drawing.Unlock()
-	lies, ok := in.standingLies[evicted]
+	lie, ok := in.standingLies[evicted]
 	if !ok {
 		return nil
 	}
@@ -25,14 +26,15 @@ func (in *Injector) ReplaceLiar(ctx context.Context, evicted proof.Key) error {
 	if err != nil {
 		return err
 	}
-	in.standingLies[n.ID], in.busyUntil[n] = lies, never
+	in.standingLies[n.ID], in.busyUntil[n] = lie, never
 	in.mu.Lock()
 	in.duties[n.ID] = census.Excuse
 	in.mu.Unlock()
+	in.setPlight([]proof.Key{n.ID}, Lying)
 
-	in.Log.Info("an evicted liar is replaced", "evicted", in.Bed.Node(evicted), "by", n, "lies", lies)
-	in.Record(history.Liar{Peer: n.Name, Script: fmt.Sprint(lies), At: in.now()})
-	if err := n.Lie(ctx, lies...); err != nil {
+	in.Log.Info("an evicted liar is replaced", "evicted", in.Bed.Node(evicted), "by", n, "lies", lie.Lies)
+	in.Record(history.Liar{Peer: n.Name, Script: fmt.Sprint(lie.Lies), At: in.now()})
+	if err := n.Script(ctx, func(s *node.Script) { s.Lies, s.Turns = lie.Lies, in.turns(lie) }); err != nil {
 		return err
 	}
 	return in.join(n)

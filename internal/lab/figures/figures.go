@@ -25,19 +25,19 @@ const (
 	windowReads = 1000
 )
 
-// smallBytes is the size of the largest block that counts as small.
-const smallBytes = 64 << 10
+// SmallBytes is the size of the largest block that counts as small.
+const SmallBytes = 64 << 10
 
 // Calls sums up the calls that were due once the clock had started.
 type Calls struct {
 	Calm time.Duration // reads due before this are calm
 	Slot time.Duration // divides Window
 
-	CalmReads, TroubledReads, DamagedReads, Writes latency.Histogram
-	Slots                                          []latency.Histogram // of reads, by when they were due
-	Lateness                                       latency.Histogram   // from due to begun
-	SmallReads, LargeReads                         latency.Histogram
-	Unconfirmed, Conflicts                         uint64
+	CalmReads, TroubledReads, DamagedReads latency.Histogram
+	Slots                                  []latency.Histogram // of reads, by when they were due
+	Lateness                               latency.Histogram   // from due to begun
+	Quorumless, Others                     Group               // each call is in one; see [history.Call.Quorumless]
+	Conflicts                              uint64
 }
 
 // Add counts one call.
@@ -47,8 +47,12 @@ func (cs *Calls) Add(c *history.Call, missed bool) {
 	}
 	took := c.End - c.Due
 	cs.Lateness.Add(c.Start-c.Due, false)
+	if c.Quorumless {
+		cs.Quorumless.add(c, missed)
+	} else {
+		cs.Others.add(c, missed)
+	}
 	if c.Op.IsWrite() {
-		cs.Writes.Add(took, missed)
 		if c.Outcome == history.Conflict {
 			cs.Conflicts++
 		}
@@ -60,16 +64,8 @@ func (cs *Calls) Add(c *history.Call, missed bool) {
 	} else {
 		cs.TroubledReads.Add(took, missed)
 	}
-	if c.Size <= smallBytes {
-		cs.SmallReads.Add(took, missed)
-	} else {
-		cs.LargeReads.Add(took, missed)
-	}
 	if c.Damaged {
 		cs.DamagedReads.Add(took, missed)
-	}
-	if !missed && c.Outcome == history.OK && !c.Fresh {
-		cs.Unconfirmed++
 	}
 }
 
@@ -84,14 +80,12 @@ func (cs *Calls) merge(o *Calls) {
 	cs.CalmReads.Merge(o.CalmReads)
 	cs.TroubledReads.Merge(o.TroubledReads)
 	cs.DamagedReads.Merge(o.DamagedReads)
-	cs.SmallReads.Merge(o.SmallReads)
-	cs.LargeReads.Merge(o.LargeReads)
-	cs.Writes.Merge(o.Writes)
+	cs.Quorumless.merge(&o.Quorumless)
+	cs.Others.merge(&o.Others)
 	cs.Lateness.Merge(o.Lateness)
 	for i, slot := range o.Slots {
 		cs.slot(i).Merge(slot)
 	}
-	cs.Unconfirmed += o.Unconfirmed
 	cs.Conflicts += o.Conflicts
 }
 
@@ -143,8 +137,15 @@ type Setup struct {
 	Cores    int    `json:"cores"`
 	Peers    int    `json:"peers"`
 	Readers  string `json:"readers"`
+	// Seats is a hash of the seats as the load began, in a run on one machine. Runs that have the same had the same cohorts.
+	Seats string `json:"seats,omitempty"`
+	// FilledSeats were given SeatBytes each before the clock started.
+	FilledSeats int   `json:"filled_seats,omitempty"`
+	SeatBytes   int64 `json:"seat_bytes,omitempty"`
 	// CrowdSettled is two seconds after a crowd came, or zero if none does.
 	CrowdSettled time.Duration `json:"crowd_settled_ns,omitempty"`
+	// CrowdRate is its reads a second.
+	CrowdRate float64 `json:"crowd_reads_per_s,omitempty"`
 	// ReadsServed is the least share of the reads that must not miss.
 	ReadsServed float64 `json:"reads_served_least,omitempty"`
 }
@@ -170,6 +171,9 @@ type Part struct {
 	WANLateness       latency.Histogram // of probes through the delay line, if there is one
 	Untimed           bool              // the run is for correctness alone, so it does not fail for being void
 	Repair            census.Repair
+	Profiles          Profiles
+	Refills           Refills
+	Silence           time.Duration // for which the ledger waits for a silent peer
 	SettleSeconds     float64
 	CPU               CPU
 	PSS               []int64 // the most that each of some honest peers was seen to use
@@ -177,6 +181,7 @@ type Part struct {
 	FaultsFired       int
 	Flooded           uint64
 	RouteBytes        int64             // the most that one cold or routeless reader downloaded to find its way
+	Passless          uint64            // such readers that the stewards had not vouched for in time
 	Errors            map[string]uint64 // of calls, by message
 	Unread            []Unread
 
@@ -225,6 +230,8 @@ func (p *Part) Merge(o *Part) error {
 	p.Clients, p.Networks = p.Clients+o.Clients, p.Networks+o.Networks
 	p.Seconds, p.SettleSeconds = max(p.Seconds, o.Seconds), max(p.SettleSeconds, o.SettleSeconds)
 	p.Calls.merge(&o.Calls)
+	p.Profiles.merge(&o.Profiles)
+	p.Refills.merge(o.Refills)
 	p.Repair = census.Repair{
 		Copies: p.Repair.Copies + o.Repair.Copies, Left: p.Repair.Left + o.Repair.Left,
 		Seconds: max(p.Repair.Seconds, o.Repair.Seconds),
@@ -237,6 +244,7 @@ func (p *Part) Merge(o *Part) error {
 	p.FaultsFired += o.FaultsFired
 	p.Flooded += o.Flooded
 	p.RouteBytes = max(p.RouteBytes, o.RouteBytes)
+	p.Passless += o.Passless
 	p.Violations += o.Violations
 	p.Failures = append(p.Failures, o.Failures...)
 	p.Unread = append(p.Unread, o.Unread...)

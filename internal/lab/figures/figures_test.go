@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/lab/census"
 	"lanternpost.org/lanternpost/internal/lab/history"
 )
 
@@ -58,5 +59,33 @@ func TestPartsAddUpThroughTheirFiles(t *testing.T) {
 	}
 	if other.Seed++; whole.Merge(other) == nil {
 		t.Error("merged another run")
+	}
+}
+
+func TestCohortsWithThreeDeadAreGivenApartAndStayInTheTotals(t *testing.T) {
+	cs, r := reads(time.Second, 0, 0), new(Result)
+	for range 100 {
+		cs.Add(&history.Call{End: time.Second, Quorumless: true}, false)
+		cs.Add(&history.Call{Op: history.Put, Quorumless: true}, true)
+	}
+	r.setCalls(&cs)
+	if r.Reads.Count != 6100 || r.SmallReads.P99 < 1000 || r.Writes.Misses != 100 || r.Unconfirmed != 100.0/6100 {
+		t.Errorf("the totals: %+v", r)
+	}
+	if dead, rest := r.ThreeDead, r.OtherCohorts; dead.Unconfirmed != 1 || dead.Writes.Misses != 100 || rest.Unconfirmed != 0 || rest.Reads.P999 > 2 {
+		t.Errorf("with three dead %+v, and the others %+v", dead, rest)
+	}
+}
+
+func TestAPeerHasRefilledWhenEveryMachineHasSeenItsCopies(t *testing.T) {
+	refill := func(whole time.Duration, bytes uint64) Refill {
+		return Refill{census.Refill{Seated: 41 * time.Second, Opened: 42 * time.Second, Whole: whole * time.Second, Bytes: bytes}, 8}
+	}
+	all := Refills{"a": refill(45, 1e6), "b": refill(46, 1e6), "c": refill(44, 10e6)}
+	all.merge(Refills{"c": refill(70, 10e6)})
+	got := all.time(40 * time.Second)
+	if got.Whole != (Progress{46, 70, 70}) || got.Limit != (Progress{41, 60, 60}) || len(got.Last) != 1 ||
+		got.Last[0].Peer != "c" || got.Last[0].Why != "its copies filled its line" {
+		t.Errorf("%+v", got)
 	}
 }

@@ -45,7 +45,13 @@ type Result struct {
 	Conflicts     uint64           `json:"conflicts"`
 	Flooded       uint64           `json:"flooded"`
 	RouteBytes    int64            `json:"route_bytes_max,omitempty"`
+	Passless      uint64           `json:"readers_without_pass,omitempty"`
 
+	// These two divide the calls above between them.
+	ThreeDead    GroupSummary `json:"three_dead"`
+	OtherCohorts GroupSummary `json:"other_cohorts"`
+
+	Time          Time              `json:"time"`
 	Repair        census.Repair     `json:"repair"`
 	SettleSeconds float64           `json:"settle_seconds"`
 	CPU           CPU               `json:"cpu"`
@@ -75,7 +81,7 @@ func NewResult(p *Part, h *history.History, verdict *check.Result) *Result {
 		Setup: p.Setup, Clients: p.Clients, Networks: p.Networks, Seconds: p.Seconds,
 		Violations: verdict.Count() + p.Violations, FaultsFired: p.FaultsFired, Failures: append([]string{}, p.Failures...),
 		Flooded: p.Flooded, Repair: p.Repair, SettleSeconds: p.SettleSeconds, CPU: p.CPU, Errors: p.Errors, Check: verdict,
-		Gauges: p.Gauges.spreads(), RouteBytes: p.RouteBytes, Unread: p.Unread, WANLateness: p.WANLateness.Summary(),
+		Gauges: p.Gauges.spreads(), RouteBytes: p.RouteBytes, Passless: p.Passless, Unread: p.Unread, Time: p.time(), WANLateness: p.WANLateness.Summary(),
 	}
 	if r.Void = voidBecause(r.WANLateness); r.Void != "" && !p.Untimed {
 		r.Failures = append(r.Failures, "the run is void, since its delay line did not keep time")
@@ -105,7 +111,9 @@ func (cs *Calls) reads() latency.Summary {
 func (r *Result) setCalls(cs *Calls) {
 	r.Reads, r.CalmReads, r.TroubledReads = cs.reads(), cs.CalmReads.Summary(), cs.TroubledReads.Summary()
 	r.DamagedReads, r.WorstWindow, r.Windows = cs.DamagedReads.Summary(), cs.worstWindow(), cs.windows()
-	r.SmallReads, r.LargeReads = cs.SmallReads.Summary(), cs.LargeReads.Summary()
+	all := summarise(&cs.Quorumless, &cs.Others)
+	r.SmallReads, r.LargeReads, r.Writes, r.Unconfirmed = all.SmallReads, all.LargeReads, all.Writes, all.Unconfirmed
+	r.ThreeDead, r.OtherCohorts = summarise(&cs.Quorumless), summarise(&cs.Others)
 	if first := int((r.CrowdSettled + cs.Slot - 1) / cs.Slot); first > 0 {
 		var settled latency.Histogram
 		for _, slot := range cs.Slots[min(first, len(cs.Slots)):] {
@@ -113,8 +121,7 @@ func (r *Result) setCalls(cs *Calls) {
 		}
 		r.CrowdReads = settled.Summary()
 	}
-	r.Writes, r.Lateness, r.Conflicts = cs.Writes.Summary(), cs.Lateness.Summary(), cs.Conflicts
-	r.Unconfirmed = float64(cs.Unconfirmed) / float64(max(r.Reads.Count, 1))
+	r.Lateness, r.Conflicts = cs.Lateness.Summary(), cs.Conflicts
 	r.CPUPerOp = 1000 * r.CPU.Total() / float64(max(r.Reads.Count+r.Writes.Count, 1))
 }
 
@@ -123,9 +130,18 @@ func (r *Result) Passed() bool { return r.Violations == 0 && len(r.Failures) == 
 
 // Print writes r for people.
 func (r *Result) Print(w io.Writer) {
-	fmt.Fprintf(w, "%s, seed %d: %d peers on %d cores; %d clients sharing %d sets of connections and caches; %s readers; %.0f s of load\n\n",
+	fmt.Fprintf(w, "%s, seed %d: %d peers on %d cores; %d clients sharing %d sets of connections and caches; %s readers; %.0f s of load\n",
 		r.Scenario, r.Seed, r.Peers, r.Cores, r.Clients, r.Networks, r.Readers, r.Seconds)
-	if r.Void == "" {
+	if r.Seats != "" {
+		fmt.Fprintf(w, "the seats' hash is %s\n", r.Seats)
+	}
+	if r.CrowdRate > 0 {
+		fmt.Fprintf(w, "the crowd made %.0f reads a second\n", r.CrowdRate)
+	}
+	if r.FilledSeats > 0 {
+		fmt.Fprintf(w, "%d of one peer's seats had %.0f MB each\n", r.FilledSeats, float64(r.SeatBytes)/1e6)
+	}
+	if fmt.Fprintln(w); r.Void == "" {
 		r.printFigures(w)
 	} else {
 		fmt.Fprintf(w, "VOID, so there are no figures: %s\n", r.Void)
@@ -149,7 +165,12 @@ func (r *Result) Print(w io.Writer) {
 
 func (r *Result) printFigures(w io.Writer) {
 	r.printLatencies(w)
-	fmt.Fprintf(w, "\nunconfirmed  %.1f%% of reads\n", 100*r.Unconfirmed)
+	r.Time.print(w)
+	fmt.Fprintf(w, "\nunconfirmed  %.1f%% of reads", 100*r.Unconfirmed)
+	if r.ThreeDead.Reads.Count > 0 {
+		fmt.Fprintf(w, ": %.1f%% in cohorts with three dead, and %.1f%% in the others", 100*r.ThreeDead.Unconfirmed, 100*r.OtherCohorts.Unconfirmed)
+	}
+	fmt.Fprintln(w)
 	fmt.Fprintf(w, "repair       %d copies lost, %d left, %.1f s; every seat had shown every copy %.1f s after the faults\n",
 		r.Repair.Copies, r.Repair.Left, r.Repair.Seconds, r.SettleSeconds)
 	fmt.Fprintf(w, "cpu          %.2f ms an operation: clients %.0f s, peers %.0f s, stewards %.0f s\n",
@@ -162,6 +183,9 @@ func (r *Result) printFigures(w io.Writer) {
 	}
 	if r.RouteBytes > 0 {
 		fmt.Fprintf(w, "routes       at most %d bytes for one reader\n", r.RouteBytes)
+	}
+	if r.Passless > 0 {
+		fmt.Fprintf(w, "passes       %d readers had none, which cost each a round trip\n", r.Passless)
 	}
 	if r.Flooded > 0 {
 		fmt.Fprintf(w, "flood        %d proofs delivered\n", r.Flooded)
@@ -194,7 +218,15 @@ func (r *Result) printLatencies(w io.Writer) {
 		row("  larger", &r.LargeReads)
 	}
 	row("  in the sample", r.SampledReads)
+	apart := func(threeDead, others *latency.Summary) {
+		if threeDead.Count > 0 {
+			row("  with three dead", threeDead)
+			row("  in other cohorts", others)
+		}
+	}
+	apart(&r.ThreeDead.Reads, &r.OtherCohorts.Reads)
 	row("writes", &r.Writes)
+	apart(&r.ThreeDead.Writes, &r.OtherCohorts.Writes)
 	row("the load's own lateness", &r.Lateness)
 	row("the delay line's own", &r.WANLateness)
 }

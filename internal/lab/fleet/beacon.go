@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -50,22 +53,27 @@ func (f Fleet) Open() (*Beacon, error) {
 // for the start, which is not before earliest.
 func (b *Beacon) Agree(ctx context.Context, earliest time.Time) (time.Time, error) {
 	b.readyAt.Store(time.Now().UnixMilli())
-	start := earliest
+	// All are asked at once, since a round trip to each of many in turn would outlast the notice.
+	due := make([]time.Time, len(b.fleet.Hosts))
+	asking, ctx := errgroup.WithContext(ctx)
 	for share, host := range b.fleet.Hosts {
-		ready, err := b.awaitReady(ctx, share)
-		if err != nil {
-			return start, fmt.Errorf("share %d, on %s, has stopped: %w", share, host, err)
-		}
-		if due := ready.Add(notice); due.After(start) {
-			start = due
-		}
+		asking.Go(func() error {
+			ready, err := b.awaitReady(ctx, share)
+			if err != nil {
+				return fmt.Errorf("share %d, on %s, has stopped: %w", share, host, err)
+			}
+			due[share] = ready.Add(notice)
+			return nil
+		})
 	}
-	return start, nil
+	err := asking.Wait()
+	return slices.MaxFunc(append(due, earliest), time.Time.Compare), err
 }
 
 // awaitReady returns the time at which a share became ready.
 func (b *Beacon) awaitReady(ctx context.Context, share int) (time.Time, error) {
-	for silences := 0; ; time.Sleep(time.Second / 2) {
+	pause := min(time.Second/2+time.Duration(b.fleet.N)*10*time.Millisecond, notice/3) // since every machine asks every other
+	for silences := 0; ; time.Sleep(pause) {
 		switch at, err := b.read(ctx, share); {
 		case at != 0:
 			return time.UnixMilli(at), nil

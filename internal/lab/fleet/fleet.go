@@ -52,6 +52,19 @@ func (f Fleet) Workers() Share {
 	return Share{f.I - (f.N - workers), workers}
 }
 
+// Role says what this machine runs.
+func (f Fleet) Role() string {
+	switch {
+	case f.I < f.Apart:
+		return "stewards"
+	case f.Callers == 0:
+		return "peers and callers"
+	case f.Workers().I < 0:
+		return "peers"
+	}
+	return "callers"
+}
+
 // place returns the machine of the node with the given number, and its rank there.
 func (f Fleet) place(number int) (share, rank int) {
 	if number < f.Apart {

@@ -76,8 +76,8 @@ func decodeCohort(body []byte) (Record, error) {
 	return r, err
 }
 
-func (c *Call) flags() [7]*bool {
-	return [...]*bool{&c.Fresh, &c.Anchored, &c.Forked, &c.Verified, &c.Damaged, &c.Gap, &c.Aside}
+func (c *Call) flags() [8]*bool {
+	return [...]*bool{&c.Fresh, &c.Anchored, &c.Forked, &c.Verified, &c.Damaged, &c.Gap, &c.Aside, &c.Quorumless}
 }
 
 // appendCall writes op, outcome and flags in a byte each, four 64-bit ids, and

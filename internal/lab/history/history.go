@@ -147,6 +147,9 @@ type Call struct {
 	Verified bool
 	// Damaged says that the block had lost a holder when the call was due.
 	Damaged bool
+	// Quorumless says that more of the cohort were dead than it can spare, when the call was due or when it
+	// ended; or that the answer has the gap which such a loss leaves. The checker pays it no heed.
+	Quorumless bool
 	// Aside says that the call was made beside the open loop, and so is judged but not timed.
 	Aside bool
 }
@@ -200,9 +203,6 @@ type Cohort struct {
 	Term    uint64
 	Members []string
 }
-
-// Covers reports whether a block falls under the cohort's prefix.
-func (c Cohort) Covers(b Block) bool { return (b^c.Prefix)>>(64-c.Bits) == 0 }
 
 // A FindingKind is a kind of finding.
 type FindingKind string

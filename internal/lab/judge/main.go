@@ -59,5 +59,5 @@ func (t *trial) judge() (string, error) {
 		return "invalid", err
 	}
 	p := &verified.Proof().Proposal
-	return fmt.Sprintf("%v %v %v %v", verified.Verdict(), p.Block(), p.Revision, p.Hash()), nil
+	return fmt.Sprintf("%v %v %v %v %v", verified.Verdict(), p.Block(), p.Revision, p.Hash(), verified.Unchecked()), nil
 }

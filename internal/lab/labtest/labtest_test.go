@@ -6,6 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -41,6 +42,7 @@ func TestEveryLieIsToldAndNoneIsBelieved(t *testing.T) {
 }
 
 func TestDamagedDisksAreHealed(t *testing.T) {
+	slow.EvenIfShort(t)
 	net := Start(t, localnet.DefaultPlan(7, 1))
 	members := net.Members("atlas")
 	backup, err := members[0].BackUp()

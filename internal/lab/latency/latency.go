@@ -25,7 +25,8 @@ type Histogram struct {
 	Misses uint64         `json:"misses,omitempty"`
 }
 
-func bucket(d time.Duration) int {
+// Bucket returns the number of a latency's bucket. A longer one never has a lower number.
+func Bucket(d time.Duration) int {
 	micros := uint64(max(d, 0)+time.Microsecond-1) / uint64(time.Microsecond)
 	shift := max(bits.Len64(micros)-precision-1, 0)
 	return shift<<precision + int(micros>>shift)
@@ -42,7 +43,7 @@ func (h *Histogram) Add(d time.Duration, missed bool) {
 	if missed {
 		h.Misses++
 	} else {
-		h.hit(bucket(d), 1)
+		h.hit(Bucket(d), 1)
 	}
 }
 

@@ -47,7 +47,9 @@ func (d *Driver) Warm(ctx context.Context, names iter.Seq[string], workers int) 
 	defer cancel()
 	parallel(ctx, names, workers, func(name string) {
 		for _, network := range d.Networks {
-			d.newUser(network).Get(ctx, name, client.GetOptions{})
+			if ctx.Err() == nil { // or it would still send its first requests, and wait for none
+				d.newUser(network).Get(ctx, name, client.GetOptions{})
+			}
 		}
 	})
 }

@@ -20,7 +20,9 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/lab/history"
+	"lanternpost.org/lanternpost/internal/lab/timeline"
 	"lanternpost.org/lanternpost/internal/storage/floors"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -34,6 +36,8 @@ type Result struct {
 	Name  string
 	Proof *proof.Proof // if Verified
 	Err   error
+	// Timeline has ended, and is nil but for a call of the open loop that was begun.
+	Timeline *timeline.Timeline
 
 	// Stale says that a read returned less than this machine had saved before it began.
 	Stale bool
@@ -59,7 +63,9 @@ type Driver struct {
 	NewReader func(ctx context.Context, shared *client.Network, block proof.BlockID) (*client.Network, error)
 
 	Damaged func(proof.BlockID) bool
-	Report  func(*Result) // called concurrently
+	// Quorumless, if set, decides [history.Call.Quorumless]. It is asked when a call is due, and again with its answer.
+	Quorumless func(block proof.BlockID, gap bool) bool
+	Report     func(*Result) // called concurrently
 
 	clients sync.Map // from a client's number to its *user
 	mu      sync.RWMutex
@@ -119,7 +125,7 @@ func (d *Driver) Run(ctx context.Context, ops iter.Seq[Op], stop func(due time.D
 		// Workers stay, so that a call seldom pays for growing a stack.
 		wg.Go(func() {
 			for op, more := op, true; more; op, more = <-idle {
-				d.Report(d.do(ctx, op))
+				d.Report(d.timed(ctx, op))
 			}
 		})
 	}
@@ -130,7 +136,7 @@ func (d *Driver) Run(ctx context.Context, ops iter.Seq[Op], stop func(due time.D
 // refuse ends a call that the lab could not even begin.
 func (d *Driver) refuse(r *Result, err error) {
 	r.Start = time.Since(d.Origin)
-	r.End, r.Outcome, r.Err = r.Start, history.Refused, err
+	r.End, r.Outcome, r.Err, r.Timeline = r.Start, history.Refused, err, nil
 }
 
 func (d *Driver) begin(op Op) (*Result, proof.BlockID) {
@@ -141,10 +147,47 @@ func (d *Driver) begin(op Op) (*Result, proof.BlockID) {
 	}}, block
 }
 
+// timed makes a call of the open loop.
+func (d *Driver) timed(ctx context.Context, op Op) *Result {
+	r, block := d.begin(op)
+	r.Timeline = timeline.New(d.Origin.Add(op.Due))
+	r.Quorumless = d.Quorumless != nil && d.Quorumless(block, false)
+	d.finish(ctx, op, r, block)
+	r.Quorumless = r.Quorumless || d.Quorumless != nil && d.Quorumless(block, r.Gap)
+	return r
+}
+
 func (d *Driver) do(ctx context.Context, op Op) *Result {
+	r, block := d.begin(op)
+	d.finish(ctx, op, r, block)
+	return r
+}
+
+// start notes that the client is being called, and returns the context to call it with.
+func (d *Driver) start(ctx context.Context, r *Result) context.Context {
+	if r.Timeline != nil {
+		r.Timeline.Begin()
+		ctx = rpc.WithTracer(ctx, r.Timeline)
+	}
+	r.Start = time.Since(d.Origin)
+	return ctx
+}
+
+// end notes that it has returned, with a block if it was a read that succeeded.
+func (d *Driver) end(r *Result, read *client.Block) {
+	switch r.End = time.Since(d.Origin); {
+	case r.Timeline == nil:
+	case read != nil:
+		r.Timeline.End(read.Data)
+	default:
+		r.Timeline.End(nil)
+	}
+}
+
+// finish makes a call that has been begun.
+func (d *Driver) finish(ctx context.Context, op Op, r *Result, block proof.BlockID) {
 	ctx, cancel := context.WithTimeout(ctx, d.Timeout)
 	defer cancel()
-	r, block := d.begin(op)
 	u := d.user(op.Client)
 	d.mu.RLock()
 	newest := d.newest[r.Block]
@@ -155,7 +198,7 @@ func (d *Driver) do(ctx context.Context, op Op) *Result {
 		if r.Outcome == history.Refused || r.Outcome == history.Unknown {
 			r.Size = newest.size // so that the miss counts among the reads of its size
 		}
-		return r
+		return
 	}
 	var options client.PutOptions
 	if op.Verb == PutIf {
@@ -168,7 +211,6 @@ func (d *Driver) do(ctx context.Context, op Op) *Result {
 		options, r.Want = client.PutOptions{IfRevision: want, IfAbsent: want.IsZero()}, RevisionOf(want)
 	}
 	d.write(ctx, u, r, randomBytes(op.Size), options)
-	return r
 }
 
 // readNewest reads a block, and compares the answer with what this machine has saved and what the client has seen.
@@ -190,9 +232,8 @@ func (d *Driver) readNewest(ctx context.Context, u *user, r *Result, block proof
 }
 
 func (d *Driver) read(ctx context.Context, u *user, r *Result, options client.GetOptions) {
-	r.Start = time.Since(d.Origin)
-	b, err := u.AllowCaveats().Get(ctx, r.Name, options)
-	r.End = time.Since(d.Origin)
+	b, err := u.AllowCaveats().Get(d.start(ctx, r), r.Name, options)
+	d.end(r, b)
 	r.Outcome, r.Err = OutcomeOf(err), err
 	r.Gap = errors.Is(err, client.ErrGap) || err == nil && b.Gap
 	if err == nil {
@@ -202,9 +243,8 @@ func (d *Driver) read(ctx context.Context, u *user, r *Result, options client.Ge
 }
 
 func (d *Driver) write(ctx context.Context, u *user, r *Result, data []byte, options client.PutOptions) {
-	r.Start = time.Since(d.Origin)
-	b, err := u.Put(ctx, r.Name, data, options)
-	r.End = time.Since(d.Origin)
+	b, err := u.AllowCaveats().Put(d.start(ctx, r), r.Name, data, options)
+	d.end(r, nil)
 	r.Size, r.Content = uint32(len(data)), history.Digest(xxhash.Sum64(data))
 	r.Outcome, r.Err = OutcomeOf(err), err
 	if err != nil {

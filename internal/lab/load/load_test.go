@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/lab/fleet"
+	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -99,4 +100,23 @@ func FuzzReadTrace(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestASurgeMultipliesTheRateUntilTheNext(t *testing.T) {
+	mix := Mix{Seed: 1, Blocks: 100, Reads: 10_000, Sizes: []int{16}, Clients: 1, Surges: []scenario.Surge{{At: time.Second, Times: 3}, {At: 2 * time.Second, Times: 0.5}}}
+	var calls [3]float64
+	for op := range mix.Ops(fleet.Whole) {
+		if op.Due >= 3*time.Second {
+			break
+		}
+		calls[op.Due/time.Second]++
+	}
+	for second, want := range []float64{10_000, 30_000, 5000} {
+		if got := calls[second]; got < 0.95*want || got > 1.05*want {
+			t.Errorf("%v calls in second %d, want about %v", got, second, want)
+		}
+	}
+	if got := mix.PlainSeconds(3 * time.Second); got != 4.5 {
+		t.Errorf("they are worth %v plain seconds, want 4.5", got)
+	}
 }

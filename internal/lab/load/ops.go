@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/lab/fleet"
+	"lanternpost.org/lanternpost/internal/lab/scenario"
 )
 
 // A Verb is what an Op does.
@@ -42,6 +43,27 @@ type Mix struct {
 	Resize        bool // each write draws its size anew
 	WritesApart   bool // the blocks that are read most are written least
 	Clients       int
+	Surges        []scenario.Surge
+}
+
+// surge returns by how much the rates are multiplied at some time.
+func (m Mix) surge(at time.Duration) (times float64) {
+	times = 1
+	for _, s := range m.Surges {
+		if s.At <= at {
+			times = s.Times
+		}
+	}
+	return times
+}
+
+// PlainSeconds returns how long the plain rates would take to make the calls of a load of some length.
+func (m Mix) PlainSeconds(length time.Duration) float64 {
+	seconds := length.Seconds()
+	for _, s := range m.Surges {
+		seconds += (s.Times - m.surge(s.At-1)) * (length - s.At).Seconds()
+	}
+	return seconds
 }
 
 // size is a property of the block, so that a rewrite does not change the mix on disk.
@@ -81,7 +103,7 @@ func (m Mix) Ops(share fleet.Share) iter.Seq[Op] {
 		keys := newZipf(m.Blocks, m.Zipf)
 		rate := (m.Reads + m.Writes) / float64(share.N)
 		for due := time.Duration(0); rate > 0; {
-			due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+			due += time.Duration(random.ExpFloat64() / (rate * m.surge(due)) * float64(time.Second))
 			block := keys.draw(random.Float64())
 			op := Op{Due: due, Client: m.client(share, random.Int()), Name: Name(block)}
 			if random.Float64()*(m.Reads+m.Writes) < m.Writes {

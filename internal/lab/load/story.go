@@ -77,7 +77,7 @@ func (s *Story) put(ctx context.Context, number uint32, writer func(*user) *user
 // Delete writes a tombstone.
 func (s *Story) Delete(ctx context.Context) *wire.Copy {
 	return s.copyOf(s.call(ctx, s.number, history.Delete, func(ctx context.Context, u *user, r *Result) {
-		s.order(r, func() (*client.Block, error) { return u.Delete(ctx, s.Name, client.PutOptions{}) })
+		s.order(r, func() (*client.Block, error) { return u.AllowCaveats().Delete(ctx, s.Name, client.PutOptions{}) })
 	}))
 }
 
@@ -89,7 +89,7 @@ func (s *Story) Prune(ctx context.Context, keep *wire.Copy) *wire.Copy {
 	}
 	return s.copyOf(s.call(ctx, s.number, history.Prune, func(ctx context.Context, u *user, r *Result) {
 		r.Want = RevisionOf(keepFrom)
-		s.order(r, func() (*client.Block, error) { return u.Prune(ctx, s.Name, keepFrom) })
+		s.order(r, func() (*client.Block, error) { return u.AllowCaveats().Prune(ctx, s.Name, keepFrom) })
 	}))
 }
 

@@ -12,10 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -178,13 +179,35 @@ func (m *Mischief) grantAndRevoke(ctx context.Context, s *load.Story) {
 	if err == nil {
 		written = s.PutAs(ctx, guest, grant)
 	}
-	if network.Revoke(bounded, m.Bed.Owner, guest.Key()) != nil || written == nil {
+	err = network.Revoke(bounded, m.Bed.Owner, guest.Key())
+	if written == nil {
+		return
+	}
+	// A revocation ends only once every cohort has worked, so amid faults the owner repeats it, as its error says.
+	for try := 0; try < mostRepeats && errors.Is(err, client.ErrUnknown); try++ {
+		s.PutAs(ctx, guest, grant)
+		err = m.revokeAgain(ctx, guest.Key())
+	}
+	if err != nil {
 		return
 	}
 	m.revoked.Add(1)
 	m.accuse(ctx, written)
 	s.PutAs(ctx, guest, grant)
 	s.Get(ctx)
+}
+
+// mostRepeats of a revocation outlast the faults of the scenario chaos.
+const mostRepeats = 12
+
+// revokeAgain finishes a revocation. It is no failure that the first call has already taken the writer off the list.
+func (m *Mischief) revokeAgain(ctx context.Context, writer proof.Key) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*m.Driver.Timeout)
+	defer cancel()
+	if err := m.Driver.Networks[0].Revoke(ctx, m.Bed.Owner, writer); !errors.Is(err, client.ErrBadInput) {
+		return err
+	}
+	return nil
 }
 
 // prune orders all before a revision dropped, if that was saved, and reports whether the order was.

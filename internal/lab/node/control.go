@@ -166,7 +166,7 @@ func (c *Control) Tally(ctx context.Context) (Tally, error) {
 	return call[Tally](ctx, c, "Tally", true)
 }
 
-// Metrics returns a peer's metrics, under names such as "sent_bytes_total/repair".
+// Metrics returns a node's metrics. A peer's have short names, such as "sent_bytes_total/repair".
 func (c *Control) Metrics(ctx context.Context) (map[string]float64, error) {
 	return call[map[string]float64](ctx, c, "Metrics", true)
 }

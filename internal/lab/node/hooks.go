@@ -23,11 +23,27 @@ import (
 type Script struct {
 	Version    int // a script never replaces a later one
 	Lies       []liar.Lie
+	Turns      Turns      `json:",omitzero"`
 	Flood      liar.Flood `json:",omitzero"`
 	Conditions []netem.Condition
 	UplinkMbit float64
 	Undeclared bool // the peer is not told of that cap
 	ClockError time.Duration
+}
+
+// Turns have a liar tell one of its lies at a time. With the zero Turns it tells them all at once.
+type Turns struct {
+	From time.Time
+	Each time.Duration
+}
+
+// lies returns those that the node tells now.
+func (s *Script) lies() []liar.Lie {
+	if s.Turns.Each == 0 || len(s.Lies) == 0 {
+		return s.Lies
+	}
+	turn := int(max(time.Since(s.Turns.From), 0)/s.Turns.Each) % len(s.Lies)
+	return s.Lies[turn : turn+1]
 }
 
 // A Tally counts what scripts have really done since the node started.
@@ -129,12 +145,31 @@ func (h *hooks) now() time.Time {
 
 func (h *hooks) wrapHandler(honest rpc.Handler) rpc.Handler {
 	h.honest.Store(&honest)
-	return h.uplink.WrapHandler(rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
-		if lies := h.script.Load().Lies; len(lies) > 0 {
+	wrapped := h.uplink.WrapHandler(rpc.HandlerFunc(func(from proof.Key, request wire.Message) wire.Message {
+		if lies := h.script.Load().lies(); len(lies) > 0 {
 			return h.liar.Handle(lies, honest, from, request)
 		}
 		return honest.Handle(from, request)
 	}))
+	if soon, ok := honest.(rpc.SoonHandler); ok {
+		return soonHandler{wrapped, soon, h}
+	}
+	return wrapped
+}
+
+// A soonHandler lets a steward put off its replies to heartbeats, unless its script must see them.
+// Otherwise it would serve a backlog one sync at a time, and never catch up. See journal/scale.md.
+type soonHandler struct {
+	rpc.Handler
+	honest rpc.SoonHandler
+	hooks  *hooks
+}
+
+func (s soonHandler) HandleSoon(from proof.Key, request wire.Message, later func(wire.Message)) wire.Message {
+	if script := s.hooks.script.Load(); len(script.Lies) > 0 || script.UplinkMbit > 0 {
+		return s.Handle(from, request)
+	}
+	return s.honest.HandleSoon(from, request, later)
 }
 
 func (h *hooks) wrapCaller(caller rpc.Caller) rpc.Caller {
@@ -151,6 +186,16 @@ func (h *hooks) inStore(f func(*store.Store) error) error {
 		return errNoPeer
 	}
 	return f(p.Store())
+}
+
+// lacks reports whether the peer has bytes to fetch in a cohort, or cannot tell.
+func (h *hooks) lacks(cohort proof.Prefix) bool {
+	var wanted []store.Entry
+	err := h.inStore(func(s *store.Store) (err error) {
+		wanted, err = s.Wanted(proof.Ref{Block: cohort.First()}, 1)
+		return err
+	})
+	return err != nil || len(wanted) > 0 && cohort.Contains(wanted[0].Block)
 }
 
 // targets returns a few proofs from each of the peer's seats, with its fellow members.

@@ -13,13 +13,17 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/base/headroom"
+	"lanternpost.org/lanternpost/internal/lab/watch"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/steward"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/transport/datagram"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -34,7 +38,11 @@ type Spec struct {
 	Invitation       string
 	MaxDiskBytes     int64
 	NoCaches         bool
+	WithoutPeers     bool
+	SocketBytes      int // if set, caps the buffers of its UDP sockets
 	Script           Script
+	Watch            string // if set, the file in which a peer records its steps
+	Founder          bool
 }
 
 func specPath(dir string) string { return filepath.Join(dir, "lab.json") }
@@ -85,6 +93,7 @@ func run(ctx context.Context, dir string) error {
 		return err
 	}
 	headroom.Keep()
+	datagram.CapBuffers(spec.SocketBytes)
 	log := newLog()
 	h := newHooks(ctx, identity, log)
 	h.flooder.Network = genesis.Network
@@ -93,27 +102,42 @@ func run(ctx context.Context, dir string) error {
 	if spec.Role == localnet.Steward {
 		go serveControl(h)
 		return steward.Run(ctx, steward.Config{
-			Dir: dir, Genesis: genesis, Listen: spec.Listen, Announce: spec.Announce, ConsensusListen: spec.Consensus,
-			Log: log, Now: h.now, WrapHandler: h.wrapHandler, WrapCaller: h.wrapCaller,
+			Dir: dir, Genesis: genesis, Listen: spec.Listen, Announce: spec.Announce, ConsensusListen: spec.Consensus, WithoutPeers: spec.WithoutPeers,
+			Log: log, Metrics: h.metrics, Now: h.now, WrapHandler: h.wrapHandler, WrapCaller: h.wrapCaller,
 		})
 	}
 	return runPeer(ctx, h, dir, genesis, &spec)
 }
 
 func runPeer(ctx context.Context, h *hooks, dir string, genesis *proof.Genesis, spec *Spec) error {
-	p, err := peer.Open(peer.Config{
+	control := sync.OnceFunc(func() { go serveControl(h) })
+	config := peer.Config{
 		Dir: dir, Genesis: genesis, Listen: spec.Listen, Announce: spec.Announce,
 		Invitation: spec.Invitation, MaxDiskBytes: spec.MaxDiskBytes, Log: h.log, Metrics: h.metrics,
-		NoCaches:  spec.NoCaches,
-		VotingKey: h.liar.VotingKey, Now: h.now, WrapHandler: h.wrapHandler, WrapCaller: h.wrapCaller,
-	})
-	if err != nil {
-		return err
+		NoCaches:     spec.NoCaches,
+		NewVotingKey: h.newVotingKey, Now: h.now, WrapHandler: h.wrapHandler, WrapCaller: h.wrapCaller,
 	}
-	h.peer.Store(p)
-	h.declareUplink()
-	go serveControl(h)
-	return p.Run(ctx)
+	if spec.Watch != "" {
+		log, err := watch.Open(spec.Watch)
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		follower := watch.Follow(log, spec.Founder, h.lacks)
+		config.Watcher, config.WrapCaller = follower, func(c rpc.Caller) rpc.Caller { return follower.Wrap(h.wrapCaller(c)) }
+	}
+	return peer.Serve(ctx, config, func(p *peer.Peer) error {
+		h.peer.Store(p)
+		h.declareUplink()
+		control()
+		return p.Run(ctx)
+	})
+}
+
+// newVotingKey is called while the peer answers nothing.
+func (h *hooks) newVotingKey() proof.Secret {
+	h.liar.VotingKey = proof.NewSecret()
+	return h.liar.VotingKey
 }
 
 // newLog logs at the level that LANTERNLAB_LOG names, or else at info.

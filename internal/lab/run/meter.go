@@ -27,7 +27,7 @@ func (r *runner) startMeter(ctx context.Context) *meter {
 	m := &meter{runner: r, peakPSS: make(map[*testbed.Node]int64)}
 	if r.Profiles != "" {
 		var err error
-		if m.stopProfiles, err = r.bed.Profile(ctx, r.Profiles); err != nil {
+		if m.stopProfiles, err = r.bed.Profile(ctx, r.Profiles, r.bed.Nodes()); err != nil {
 			r.Log.Warn("no profile", "err", err)
 		}
 	}
@@ -44,7 +44,10 @@ func (r *runner) probeWAN(ctx context.Context) (stop func()) {
 	var wg sync.WaitGroup
 	if r.Scenario.Network.WAN != nil {
 		wg.Go(func() {
-			err := r.bed.ProbeWAN(ctx, func(late time.Duration) { r.part.WANLateness.Add(late, false) })
+			err := r.bed.ProbeWAN(ctx, func(late time.Duration) {
+				r.part.WANLateness.Add(late, false)
+				r.accounts.stalls.note(late)
+			})
 			if err != nil || r.part.WANLateness.Summary().Count == 0 {
 				r.Log.Warn("the delay line was not measured", "err", err)
 				r.part.WANLateness.Add(0, true)

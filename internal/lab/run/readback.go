@@ -24,7 +24,7 @@ func (r *runner) readBack(ctx context.Context) {
 	}
 	const firstNewReader = 1 << 31 // above the numbers in any trace
 	read := r.gaugeRate("read_back_per_s")
-	failed := r.driver.ReadBack(ctx, network, firstNewReader+uint32(r.Fleet.I), r.settled, r.workers/2, time.Now().Add(r.Scenario.Settle))
+	failed := r.driver.ReadBack(ctx, network, firstNewReader+uint32(r.Fleet.I), r.settled, r.checkers/2, time.Now().Add(r.Scenario.Settle))
 	read()
 	r.Log.Info("the final reads have ended", "failed", len(failed), "setbacks", network.Setbacks())
 

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
@@ -28,6 +29,7 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/mischief"
 	"lanternpost.org/lanternpost/internal/lab/scenario"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
+	"lanternpost.org/lanternpost/internal/lab/watch"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -39,6 +41,9 @@ const (
 	verifierMemory   = 1 << 18
 	progressInterval = 10 * time.Second
 )
+
+// wanFounding is the date in the genesis of every run on a WAN. Nothing goes by it, but the genesis's hash decides the seats.
+var wanFounding = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Options say what to run, and where. But for Fleet.I and the folders, they are
 // the same on every machine.
@@ -57,9 +62,13 @@ type Options struct {
 	// HistoryBytes, Outside and Profiles are flags of "lanternlab run", whose comments say what they gain and when to set them.
 	HistoryBytes int64 // for all machines; zero keeps every call
 
+	// DiskBytes is a flag of "lanternlab run" too.
+	DiskBytes int64
+
 	Dir, Out string // for the nodes, and for the results
 	Log      *slog.Logger
 	Profiles string // if set, a folder for CPU profiles of every process during the load
+	Watch    bool   // a flag of "lanternlab run" too
 }
 
 // A runner is one machine's share of a run.
@@ -68,6 +77,7 @@ type runner struct {
 	scale    scenario.Scale
 	work     workload
 	workers  int // for bulk reads and writes
+	checkers int // for the census and the final reads
 	bed      *testbed.Bed
 	driver   *load.Driver
 	census   *census.Census
@@ -76,16 +86,30 @@ type runner struct {
 	recorder *recorder
 	winners  sync.Map // a set of [winner]
 	part     *figures.Part
+	fill     fill
+	filled   *testbed.Node // whose seats have the fill
+	watcher  watcher
 
-	visits     map[*client.Network]*client.Memory // what each had learned before the load began
-	introduced chan *client.Network               // readers that are ready for one read each
-	routeBytes highWater                          // the most that one cold or routeless reader has downloaded to find its way
+	visits      map[*client.Network]*client.Memory  // what each had learned before the load began
+	directories map[*client.Network]*client.Network // for each, one that holds the directory for its returning readers
+	passless    atomic.Uint64                       // readers that had no pass when they should have
+	introduced  chan reader                         // readers that are ready for one read each
+	passes      string                              // the folder of the readers' passes, if they are kept
+	dialled     atomic.Uint64                       // how many readers have been given one
+	accounts    accounts
+	routeBytes  highWater // the most that one cold or routeless reader has downloaded to find its way
 }
 
 // Share plays this machine's share, and leaves its history and figures in o.Out.
 // A run that goes badly is no error: Merge tells.
 func Share(ctx context.Context, o Options) error {
 	r := &runner{Options: o, scale: o.scale(), workers: min(16*runtime.GOMAXPROCS(0), 512)}
+	if r.checkers = r.workers; o.Fleet.Callers > 0 { // a few machines then count and read back for all, and mostly wait for round trips
+		r.checkers *= 4
+	}
+	if err := r.planFill(); err != nil {
+		return err
+	}
 	r.work = r.workload()
 	r.part = r.newPart()
 	if err := os.MkdirAll(o.Out, 0o755); err != nil {
@@ -96,6 +120,11 @@ func Share(ctx context.Context, o Options) error {
 		return err
 	}
 	defer beacon.Close()
+	stopWatch, err := r.startWatch(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopWatch()
 	if err := r.startNetwork(ctx); err != nil {
 		return err
 	}
@@ -127,6 +156,7 @@ func Share(ctx context.Context, o Options) error {
 	r.startClock(file)
 	r.play(ctx)
 	r.readBack(ctx)
+	r.noteOfCaller(watch.Checked)
 	r.awaitFindings(ctx)
 	r.recordEvictions(ctx)
 	o.Log.Info("waiting for the other machines to finish")
@@ -136,6 +166,7 @@ func Share(ctx context.Context, o Options) error {
 		r.fail("%v", crash)
 	}
 	return errors.Join(ctx.Err(), r.recorder.close(), file.Close(),
+		r.saveSlowest(),
 		r.part.Save(filepath.Join(o.Out, fmt.Sprintf(figuresName, o.Fleet.I))))
 }
 
@@ -145,9 +176,9 @@ func (r *runner) newPart() *figures.Part {
 		Machine: r.Fleet.I, Untimed: r.Untimed, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.Workers().N, 1),
 		Calls: figures.Calls{Calm: r.Scenario.Calm(), Slot: figures.Window},
 	}
-	p.ReadsServed = r.Scenario.Expect.ReadsServed
+	p.ReadsServed, p.Silence = r.Scenario.Expect.ReadsServed, r.Scenario.Network.Timing.Silence.Std()
 	if crowd := r.Scenario.Load.Crowd; crowd.Size > 0 {
-		p.CrowdSettled = crowd.From + 2*time.Second
+		p.CrowdSettled, p.CrowdRate = crowd.From+2*time.Second, r.work.mix.Reads
 	}
 	if p.Calls.Calm == r.Scenario.Duration {
 		p.Calls.Calm = r.work.longest
@@ -172,11 +203,11 @@ func (o *Options) network() testbed.Config {
 		Peers: o.scale().Peers, Stewards: n.Stewards, CohortSize: n.Cohort, Threshold: n.Threshold,
 		SeatsPerPeer: n.SeatsPerPeer, Timing: n.Timing.Timing,
 	}}
-	config.NoCaches = n.NoCaches
+	config.NoCaches, config.SocketBytes = n.NoCaches, n.SocketBytes
 	if w := n.WAN; w != nil {
 		config.WAN = &testbed.WAN{RoundTrips: w.RoundTrips(), Jitter: w.Jitter, Mbit: w.Mbit, DownMbit: w.DownMbit, Loss: w.Loss}
-	}
-	if !o.Start.IsZero() {
+		config.Created = wanFounding
+	} else if !o.Start.IsZero() {
 		config.Created = o.Start.Add(-24 * time.Hour)
 	}
 	return config
@@ -186,14 +217,23 @@ func (r *runner) startNetwork(ctx context.Context) (err error) {
 	r.Log.Info("starting the network", "peers", r.scale.Peers, "stewards", r.Scenario.Network.Stewards, "dir", r.Dir)
 	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(r.scale.Peers)*time.Second/4)
 	defer cancel()
-	if r.bed, err = testbed.Start(ctx, r.network()); err != nil {
+	config := r.network()
+	config.Watch, config.Made = r.watcher.path, r.watcher.bed.Store
+	if r.bed, err = testbed.Start(ctx, config); err != nil {
 		return err
 	}
 	r.recorder = newRecorder(r)
 	r.census = census.New(census.Config{
 		Locate: r.bed.Locate, Caller: r.bed.Caller, Seen: r.recorder.seated,
-		Duty: func(peer proof.Key) census.Duty { return r.injector.Duty(peer) },
+		Duty: func(peer proof.Key) census.Duty {
+			if r.injector == nil { // nothing has been broken yet
+				return census.Hold
+			}
+			return r.injector.Duty(peer)
+		},
+		Dead: func(peer proof.Key) bool { return r.injector.Plight(peer) == fault.Dead },
 	})
+	r.accounts.world = r.world()
 	return nil
 }
 
@@ -201,6 +241,9 @@ func (r *runner) preload(ctx context.Context) error {
 	r.driver = &load.Driver{
 		Owner: r.bed.Owner, Verifier: proof.NewVerifier(r.bed.Genesis, verifierMemory), Timeout: r.Scenario.Load.Timeout,
 		Origin: r.recorder.origin, Damaged: r.census.Damaged, Report: r.report,
+		Quorumless: func(block proof.BlockID, gap bool) bool {
+			return r.census.Quorumless(block, r.bed.Genesis.CohortSize-r.bed.Genesis.Threshold, gap)
+		},
 	}
 	for range r.part.Networks {
 		network, err := r.bed.Dial()
@@ -223,21 +266,35 @@ func (r *runner) preload(ctx context.Context) error {
 	}
 	r.Log.Info("storing the first blocks")
 	defer every(ctx, progressInterval, r.progress)()
+	r.noteOfCaller(watch.Storing)
 	stored := r.gaugeRate("preload_writes_per_s")
-	if err := r.driver.Preload(ctx, r.work.preload, r.workers, patience); err != nil {
+	founding := time.Duration(r.scale.Peers) * 10 * time.Millisecond // in which every peer fetches its seats from the same stewards
+	if err := r.driver.Preload(ctx, r.work.preload, r.workers, patience+founding); err != nil {
 		return err
 	}
 	stored()
+	if err := r.fillSeats(ctx); err != nil {
+		return err
+	}
+	if r.Fleet.N == 1 {
+		r.part.Seats = r.census.Seating()
+	}
+	r.noteOfCaller(watch.Stored)
 	r.driver.Warm(ctx, slices.Values(r.census.Landmarks()), r.workers)
 	r.gaugeFirstReads(ctx)
 	if r.ownReaders() {
 		r.driver.NewReader, r.visits = r.newReader, make(map[*client.Network]*client.Memory)
 		for _, network := range r.driver.Networks {
-			if err := learnRoutes(ctx, network); err != nil {
+			memory, err := r.visit(ctx, network)
+			if err != nil {
 				return err
 			}
-			r.visits[network] = network.Memory()
+			r.visits[network] = memory
 		}
+		if err := r.holdDirectories(ctx); err != nil {
+			return err
+		}
+		return r.obtainPasses(ctx)
 	}
 	return nil
 }
@@ -249,7 +306,11 @@ func (r *runner) report(result *load.Result) {
 	if named := load.LostTo(result.Err); !named.IsZero() && !result.Aside && r.recorder.header.Keeps(result.Block) {
 		r.winners.Store(winner{result.Name, named}, nil)
 	}
+	if result.Timeline != nil {
+		r.account(result)
+	}
 	r.recorder.call(result)
+	r.watcher.count(result)
 }
 
 // A winner is a revision that a conflict has named.
@@ -272,13 +333,14 @@ func (r *runner) settled(yield func(string, proof.Revision) bool) {
 // play runs the load and the faults, and then waits for repair.
 func (r *runner) play(ctx context.Context) {
 	r.injector = fault.New(fault.Config{
-		Bed: r.bed, Scale: r.scale, Seed: r.Seed, Origin: r.Start, Record: r.recorder.add, Lost: r.census.Lose, Log: r.Log,
-		AwaitAudits: r.Scenario.Network.AwaitAudits,
+		Bed: r.bed, Scale: r.scale, Seed: r.Seed, Origin: r.Start, Record: r.recorder.add, Lost: r.lose, Log: r.Log,
+		AwaitAudits: r.Scenario.Network.AwaitAudits, Filled: r.filled,
 	})
 	defer r.introduceReaders(ctx)()
+	r.noteSchedule()
 	r.Log.Info("the load starts", "in", time.Until(r.Start).Round(time.Second))
 	sleep(ctx, time.Until(r.Start)-time.Second/2)
-	stopCensus := every(ctx, r.censusInterval(), func() { r.countCopies(ctx) })
+	stopCensus := every(ctx, r.censusInterval(), func() { r.countCopies(ctx, r.censusWorkers()) })
 	stopProgress := every(ctx, progressInterval, r.progress)
 	defer stopProgress()
 	defer r.watchPresence(ctx)()
@@ -293,8 +355,9 @@ func (r *runner) play(ctx context.Context) {
 	faults.Wait()
 	sleep(ctx, time.Until(r.Start.Add(r.Scenario.Duration)))
 	r.part.Seconds = time.Since(r.Start).Seconds()
+	r.watcher.Note(watch.LoadEnded)
 	r.part.CPU, r.part.PSS = meter.stop()
-	r.part.RouteBytes = r.routeBytes.Load()
+	r.part.RouteBytes, r.part.Passless = r.routeBytes.Load(), r.passless.Load()
 
 	r.Log.Info("the load has ended; waiting for every seat to show every copy")
 	outcome := r.injector.Heal()
@@ -318,9 +381,12 @@ func (r *runner) censusInterval() time.Duration {
 	return max(500*time.Millisecond, time.Duration(r.Fleet.N)*40*time.Millisecond)
 }
 
+// censusWorkers is how many cohorts the census can visit at a time without disturbing the load.
+func (r *runner) censusWorkers() int { return max(r.checkers/8, 8) }
+
 // countCopies does a round of the census, and reports whether it found the network whole.
-func (r *runner) countCopies(ctx context.Context) bool {
-	r.census.Round(ctx, max(r.workers/8, 8))
+func (r *runner) countCopies(ctx context.Context, workers int) bool {
+	r.census.Round(ctx, workers)
 	repair, whole := r.census.Repair()
 	r.recorder.backlog(repair.Left, whole)
 	return whole
@@ -335,7 +401,7 @@ func (r *runner) settle(ctx context.Context) {
 		}
 	})()
 	r.awaitRepair(ctx, ended.Add(r.Scenario.Settle))
-	r.part.SettleSeconds = time.Since(ended).Seconds()
+	r.part.SettleSeconds, r.part.Refills = time.Since(ended).Seconds(), r.refills()
 	var whole bool
 	if r.part.Repair, whole = r.census.Repair(); whole {
 		return
@@ -350,7 +416,11 @@ func (r *runner) settle(ctx context.Context) {
 
 // awaitRepair reports whether the network becomes whole in time.
 func (r *runner) awaitRepair(ctx context.Context, deadline time.Time) bool {
-	for !r.countCopies(ctx) {
+	workers := r.censusWorkers()
+	if r.Fleet.N > 1 {
+		workers *= 4 // each of thousands of cohorts takes eight round trips between machines, and the load has ended
+	}
+	for !r.countCopies(ctx, workers) {
 		if ctx.Err() != nil || !time.Now().Before(deadline) && !r.onlyLateSeatsAreShort(ctx) {
 			return false
 		}

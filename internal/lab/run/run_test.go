@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/lab/figures"
 	"lanternpost.org/lanternpost/internal/lab/fleet"
 	"lanternpost.org/lanternpost/internal/lab/labtest"
@@ -61,6 +62,7 @@ func play(t *testing.T, settings, calls string) *figures.Result {
 const delay = `{ do = "delay", round_trip = "40ms", peers = "100%" },`
 
 func TestTraceIsReplayed(t *testing.T) {
+	slow.EvenIfShort(t)
 	calls := "0,0,load,old,4096\n0,0,put,new,100\n1000000,1,get,never-written,0\n"
 	for i := range 20 {
 		calls += fmt.Sprintf("%d,%d,get,old,0\n", 1_000_000+10_000*i, i%3)
@@ -73,6 +75,7 @@ func TestTraceIsReplayed(t *testing.T) {
 
 // The liar has nothing to sign, since the one write is stored before the clock starts.
 func TestAnIdleFaultFailsTheRun(t *testing.T) {
+	slow.EvenIfShort(t)
 	r := play(t, "fault = ["+delay+`{ do = "lie", lies = ["sign-everything"], peers = 1, at = "1500ms" }]`, "0,0,load,old,4096\n1000000,1,get,old,0\n")
 	if r.Passed() || r.Violations != 0 || r.FaultsFired != 1 || len(r.Failures) != 1 || !strings.Contains(r.Failures[0], "lie at 1.5s did not fire") {
 		t.Errorf("%d violations, %d faults fired; failures: %q", r.Violations, r.FaultsFired, r.Failures)
@@ -81,6 +84,7 @@ func TestAnIdleFaultFailsTheRun(t *testing.T) {
 
 // Both writers expect the revision that was stored before the clock started, so only one can win.
 func TestATraceCanHoldConditionalWrites(t *testing.T) {
+	slow.EvenIfShort(t)
 	r := play(t, `fault = [{ do = "delay", round_trip = "400ms", peers = "100%" }]`,
 		"0,0,load,old,4096\n1000000,0,put-if,old,100\n1000000,2,put-if,old,100\n")
 	if !r.Passed() || r.Writes.Count != 2 || r.Conflicts+r.Writes.Misses == 0 {
@@ -114,6 +118,7 @@ func TestAnEvictedLiarsCopiesHaveAsLongAsThoseOfTheLastFaultAndNoLonger(t *testi
 
 // The members answer no reader, and have the revision all the same.
 func TestARevisionThatIsNotReadBackIsLookedForOnTheDisks(t *testing.T) {
+	slow.EvenIfShort(t)
 	n := labtest.Start(t, localnet.DefaultPlan(7, 1))
 	data := []byte(rand.Text())
 	saved := n.Put("atlas", data)
@@ -147,5 +152,21 @@ func TestALeaveThatDoesNothingFailsTheRun(t *testing.T) {
 	r := play(t, `fault = [{ do = "rotate", peers = 1, for = "1ns" }]`, "0,0,load,old,4096\n0,1,get,old,0\n")
 	if !strings.Contains(strings.Join(r.Failures, "\n"), "had not moved its seats") {
 		t.Errorf("the failures are %q", r.Failures)
+	}
+}
+
+func TestSeatsAreFilledAsFarAsTheDiskAllows(t *testing.T) {
+	s, err := scenario.Open("brief")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if f, err := sizeFill(s, s.Scale(32), 200e9); err != nil || f != (fill{2, 2300e6, 1472 * time.Second}) {
+		t.Errorf("with room: %+v, %v", f, err)
+	}
+	if f, err := sizeFill(s, s.Scale(32), 60e9); err != nil || f.seatBytes < 900e6 || f.seatBytes > 1100e6 {
+		t.Errorf("with half of that: %+v, %v", f, err)
+	}
+	if f, err := sizeFill(s, s.Scale(32), 3e9); err == nil {
+		t.Errorf("with no room even for the load: %+v", f)
 	}
 }

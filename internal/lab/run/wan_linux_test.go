@@ -43,6 +43,7 @@ func inNamespace(t *testing.T) bool {
 
 // The peers are cut off from the clients while the first read is due, and back for the others.
 func TestAPartitionOfAWANDropsPackets(t *testing.T) {
+	slow.EvenIfShort(t)
 	if !inNamespace(t) {
 		return
 	}
@@ -55,6 +56,23 @@ func TestAPartitionOfAWANDropsPackets(t *testing.T) {
 		fault = [{ do = "partition", peers = "100%", for = "1900ms" }]`, calls)
 	if !r.Passed() || r.FaultsFired != 1 || r.WANLateness.Count == 0 || r.Reads.P50 < 80 || r.Reads.P99 < 900 {
 		t.Errorf("%d violations, %d faults fired, failures %q, reads %+v, probes %+v", r.Violations, r.FaultsFired, r.Failures, r.Reads, r.WANLateness)
+	}
+}
+
+// Time in a phase is only ever time spent waiting, so a busy machine does not change this.
+func TestReturningReadersWaitForNoRoute(t *testing.T) {
+	slow.Test(t)
+	if !inNamespace(t) {
+		return
+	}
+	calls := "0,0,load,old,4096\n"
+	for i := range 9 {
+		calls += fmt.Sprintf("%d,1,get,old,0\n", 100_000*i)
+	}
+	r := play(t, `network.wan = { round_trip = "40ms", mbit = 50 }
+		load.readers = "returning"`, calls)
+	if phases := r.Time.Reads.Typical.Phases; !r.Passed() || r.Reads.Count != 9 || phases["route"] != 0 || phases["heads"] == 0 {
+		t.Errorf("%d violations, failures %q, reads %+v, phases %v", r.Violations, r.Failures, r.Reads, phases)
 	}
 }
 

@@ -36,8 +36,9 @@ func (r *runner) workload() workload {
 	}
 	mix := load.Mix{
 		Seed: r.Seed, Blocks: r.scale.Of(s.Load.Blocks), Clients: r.scale.Of(s.Load.Clients),
-		Reads: float64(r.scale.Of(s.Load.Reads)), Writes: float64(r.scale.Of(s.Load.Writes)),
+		Reads: s.Reads(r.scale), Writes: float64(r.scale.Of(s.Load.Writes)),
 		Conditional: s.Load.Conditional, Zipf: s.Load.Zipf, Sizes: s.Load.Sizes, Resize: s.Load.Resize, WritesApart: s.Load.WritesApart,
+		Surges: s.Load.Surges,
 	}
 	w := workload{mix, mix.Preload(share), mix.Ops(share), max(mix.Clients/share.N, 1), s.Duration, s.Duration}
 	if c := s.Load.Crowd; c.Size > 0 {
@@ -74,7 +75,7 @@ func (r *runner) sample() uint64 {
 		id := r.bed.Block(load.Name(i))
 		blocks, weights = append(blocks, history.BlockOf(id[:])), append(weights, byBlock[i])
 	}
-	timed, preloaded := (mix.Reads+callsPerWrite*mix.Writes)*r.work.longest.Seconds(), callsPerWrite*float64(mix.Blocks)
+	timed, preloaded := (mix.Reads+callsPerWrite*mix.Writes)*mix.PlainSeconds(r.work.longest), callsPerWrite*float64(mix.Blocks)
 	for oneIn := uint64(1); ; oneIn += 1 + oneIn/16 {
 		kept, rest := 0.0, 1.0
 		for i, weight := range weights {

@@ -47,6 +47,12 @@ type Fault struct {
 	Stewards int
 	Among    Amount // draws the peers from so many of the founders, so that the same ones are hit again
 	Holding  *int   // draws the peers from the cohort of the block with this number
+	Filled   bool   // hits the one peer whose seats the load's Fill has filled, which no other fault does
+
+	// Lingers keeps a rotation's leavers running, and answerable for any seats that they still have, until the run ends. It gains
+	// nothing itself, and is off because it does not test that they finish. Set it with the public timers, at which that takes
+	// a day. See journal/scale.md.
+	Lingers bool
 
 	Age       time.Duration // roll-back
 	Lose      string        // partition: "in" or "out" loses only those messages
@@ -59,6 +65,7 @@ type Fault struct {
 	Undeclared bool           // throttle: a peer is not told of it
 	By         time.Duration  // skew
 	Lies       []liar.Lie     // lie
+	InTurn     time.Duration  `toml:"in_turn"` // lie: one at a time, for so long each
 	Proofs     liar.ProofKind // flood
 	Rate       Amount         // flood: a second, from each attacker
 	Strangers  bool           // flood: under ever-new identities
@@ -80,6 +87,10 @@ func (f *Fault) check(duration time.Duration) error {
 		return errors.New("say how many peers or stewards it hits")
 	case f.Age < 0 || f.Begins() < 0 || f.At >= duration || f.For < 0:
 		return errors.New("it must happen during the load")
+	case f.Filled && (f.Peers != Amount{Fixed: 1} || f.Holding != nil):
+		return errors.New("filled needs peers = 1, and no holding")
+	case f.InTurn < 0:
+		return errors.New("in_turn cannot be negative")
 	case f.Every != 0 && f.Every < 10*time.Millisecond:
 		return errors.New("every must be at least 10ms")
 	}
@@ -119,14 +130,18 @@ func (f *Fault) check(duration time.Duration) error {
 // begin. The network's standing liars and withholders come first.
 func (s *Scenario) Schedule(scale Scale) []Fault {
 	var all []Fault
-	lie := func(peers int, lie liar.Lie) {
+	lie := func(peers int, lies ...liar.Lie) {
 		if peers > 0 {
-			all = append(all, Fault{Do: Lie, Peers: Amount{Fixed: float64(peers)}, Lies: []liar.Lie{lie}})
+			all = append(all, Fault{Do: Lie, Peers: Amount{Fixed: float64(peers)}, Lies: lies, InTurn: s.Network.LiesInTurn})
 		}
 	}
 	liars, kinds := scale.Of(s.Network.Liars), len(s.Network.Lies)
 	for i, kind := range s.Network.Lies {
-		lie((liars+kinds-1-i)/kinds, kind)
+		lies := []liar.Lie{kind}
+		for spare := i + liars; s.Network.LiesInTurn > 0 && i < liars && spare < kinds; spare += liars {
+			lies = append(lies, s.Network.Lies[spare])
+		}
+		lie((liars+kinds-1-i)/kinds, lies...)
 	}
 	lie(scale.Of(s.Network.Withholders), liar.Withhold)
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,9 @@ import (
 
 // The checker tells writes apart by their bytes, so there must be enough to differ.
 const minBlockBytes = 16
+
+// CommonSocketBytes is the most that Linux gives a socket for its buffer, unless its owner has raised that.
+const CommonSocketBytes = 212_992
 
 // A Scenario describes one run. Its times count from the start of the load.
 type Scenario struct {
@@ -58,6 +62,10 @@ type Network struct {
 	// warm readers and quick timers, and 614 ms in town. It is off because it needs Linux and root. Set it whenever latency is
 	// judged. See journal/yardstick.md and journal/lab.md.
 	WAN *WAN
+	// SocketBytes caps the buffers of every UDP socket, as a kernel would. With a WAN it is [CommonSocketBytes] unless it is set.
+	// Otherwise it is off, because one socket then stands in for many readers. Set it to see what a larger or smaller cap does.
+	// See journal/yardstick.md.
+	SocketBytes int `toml:"socket_bytes"`
 	// NoCaches sets Disabled in the Config of package hot, which says what that is for. See journal/hot-blocks.md.
 	NoCaches bool `toml:"no_caches"`
 	// Cores lets a small load saturate the peers. The gain was not measured. No reason for the default is recorded, but it works
@@ -68,6 +76,10 @@ type Network struct {
 	Liars       Amount
 	Withholders Amount
 	Lies        []liar.Lie
+	// LiesInTurn lets every kind of lie play where there are fewer liars than kinds: the kinds are dealt among them, and each tells
+	// its own in turns of this length. It gains only a fairer test. It is off because AwaitAudits needs liars that keep at one lie.
+	// Set it when latency is judged. See journal/yardstick.md.
+	LiesInTurn time.Duration `toml:"lies_in_turn"`
 
 	// ReplaceEvicted has a new peer join for each liar or withholder that is evicted, and do as it did.
 	// That keeps up the share of bad peers, who are often evicted within seconds. The gain was not measured, and no reason for the
@@ -103,7 +115,9 @@ type Load struct {
 	// Crowd tests the caches for a hot block. It measures, and gains nothing itself. It is off because it takes the place of the
 	// ordinary load. Set it after a change to the caches or the shaper. See journal/hot-blocks.md.
 	Crowd   Crowd
+	Fill    Fill
 	Timeout time.Duration
+	Surges  []Surge `toml:"surge"` // in order
 
 	// Mischief adds an owner who deletes, prunes and revokes, and a peer who accuses honest members over it.
 	// Without it no run had found an attack on honest members, because the load never pruned; the gain was not otherwise measured.
@@ -117,6 +131,19 @@ type Load struct {
 	UntilRepaired bool `toml:"until_repaired"`
 }
 
+// A Surge multiplies the rates of reads and writes, until the next.
+type Surge struct {
+	At    time.Duration
+	Times float64
+}
+
+// A Fill gives some seats of one peer their true size, before the clock starts. It measures, and gains nothing itself. It is off
+// because it takes tens of GB and of minutes. Set it to see reads during a repair of true length, as brief does. See journal/yardstick.md.
+type Fill struct {
+	Seats Amount
+	MB    Amount // in each, if the disk has room
+}
+
 // A Crowd takes the place of the load's reads and writes, and wants only block 0.
 type Crowd struct {
 	Size         int
@@ -125,6 +152,9 @@ type Crowd struct {
 	RewriteEvery time.Duration `toml:"rewrite_every"`
 	// CohortMbit, if set, is the uplink of the block's members on a WAN, so that a few cores can be a crowd for them.
 	CohortMbit float64 `toml:"cohort_mbit"`
+	// FullOnCores, if set, is how many cores the load's rate needs. With fewer it is cut by the square of their share,
+	// since the smallest machines spend most of theirs on the network itself.
+	FullOnCores int `toml:"full_on_cores"`
 }
 
 // Readers says what a reader has when its read begins. It always has its client's floors.
@@ -134,12 +164,13 @@ const (
 	Warm      Readers = "warm"      // all of its client's network
 	Cold      Readers = "cold"      // the routes alone: a new identity, and no memory of peers or signatures
 	Routeless Readers = "routeless" // only the genesis
+	Returning Readers = "returning" // the directory, as a gateway has it, and otherwise as little
 )
 
 func (r *Readers) UnmarshalText(text []byte) error {
 	*r = Readers(text)
-	if *r != Warm && *r != Cold && *r != Routeless {
-		return errors.New(`readers must be "warm", "cold" or "routeless"`)
+	if *r != Warm && *r != Cold && *r != Routeless && *r != Returning {
+		return errors.New(`readers must be "warm", "cold", "returning" or "routeless"`)
 	}
 	return nil
 }
@@ -237,12 +268,24 @@ func Parse(text []byte) (*Scenario, error) {
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
 		return nil, fmt.Errorf("unknown setting %s", unknown[0])
 	}
+	if s.Network.WAN != nil && s.Network.SocketBytes == 0 {
+		s.Network.SocketBytes = CommonSocketBytes
+	}
 	return s, s.check()
 }
 
 // Scale returns the scale of s on so many cores.
 func (s *Scenario) Scale(cores int) Scale {
 	return Scale{Cores: cores, Peers: Scale{Cores: cores}.Of(s.Network.Peers)}
+}
+
+// Reads returns how many reads a second s makes at a scale.
+func (s *Scenario) Reads(scale Scale) float64 {
+	reads := float64(scale.Of(s.Load.Reads))
+	if full := s.Load.Crowd.FullOnCores; scale.Cores < full {
+		return math.Ceil(reads * float64(scale.Cores*scale.Cores) / float64(full*full))
+	}
+	return reads
 }
 
 func (s *Scenario) check() error {
@@ -256,6 +299,12 @@ func (s *Scenario) check() error {
 		return errors.New("the threshold must be a majority of the cohort")
 	case !s.Network.Liars.IsZero() && len(s.Network.Lies) == 0:
 		return errors.New("liars need lies")
+	case s.Network.LiesInTurn < 0 || s.Network.SocketBytes < 0:
+		return errors.New("lies_in_turn and socket_bytes cannot be negative")
+	case load.Fill != Fill{} && (s.Network.WAN == nil || load.Fill.Seats.IsZero() || load.Fill.MB.IsZero()):
+		return errors.New("a fill needs a wan, seats and mb")
+	case load.Fill == Fill{} && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Filled }):
+		return errors.New("a fault with filled = true needs a fill")
 	case load.Blocks.IsZero() || load.Clients.IsZero() || load.Networks.IsZero():
 		return errors.New("the load needs blocks, clients and networks")
 	case load.Crowd.CohortMbit != 0 && (s.Network.WAN == nil || !(load.Crowd.CohortMbit > 0)):
@@ -268,6 +317,11 @@ func (s *Scenario) check() error {
 		return errors.New("reads_served must be from 0 to 1")
 	case !(load.Zipf >= 0 && load.Zipf < 1) || !(load.Conditional >= 0 && load.Conditional <= 1):
 		return errors.New("zipf must be from 0 to below 1, and conditional from 0 to 1")
+	}
+	for i, surge := range s.Load.Surges {
+		if !(surge.Times > 0) || surge.At <= 0 || surge.At >= s.Duration || i > 0 && surge.At <= s.Load.Surges[i-1].At || s.Load.Crowd.Size > 0 {
+			return fmt.Errorf("surge %d: want positive times, a time within the load and after the last surge, and no crowd", i+1)
+		}
 	}
 	for i := range s.Faults {
 		if err := s.Faults[i].check(s.Duration); err != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/lab/liar"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -93,6 +94,8 @@ func TestMistakesAreRefused(t *testing.T) {
 		`load.readers = "new"`:                                "routeless",
 		`network.wan = {regions = [["1s", "1s"]], mbit = 1}`:  "each to each",
 		`network.wan = {round_trip = "1s", mbit = [1, 0]}`:    "mbit",
+		`load.fill = {seats = 1, mb = 1}`:                     "needs a wan",
+		`fault = [{do = "kill", peers = 1, filled = true}]`:   "needs a fill",
 		`load.sizes = [2000000]`:                              "sizes",
 		`fault = [{do = "kil", peers = 1}]`:                   "unknown action",
 		`fault = [{do = "kill"}]`:                             "how many",
@@ -117,4 +120,35 @@ func FuzzParse(f *testing.F) {
 			s.Schedule(s.Scale(2))
 		}
 	})
+}
+
+func TestEveryKindOfLiePlaysOnTheJudgedNetworksWithNoMoreLiars(t *testing.T) {
+	for _, name := range []string{"town", "home", "world", "brief"} {
+		for cores, wantBad := range map[int]int{2: 2, 7: 4, 32: 6, 100: 18} {
+			s, told, bad := open(t, name), make(map[liar.Lie]bool), 0
+			for _, f := range s.Schedule(s.Scale(cores)) {
+				for _, lie := range f.Lies {
+					told[lie] = true
+				}
+				if f.Do == Lie && f.InTurn > 0 {
+					bad += s.Scale(cores).Of(f.Peers)
+				}
+			}
+			if len(told) != 7 || bad != wantBad {
+				t.Errorf("%s on %d cores has %d bad peers, who tell %v", name, cores, bad, told)
+			}
+		}
+	}
+}
+
+func TestTheBusiestBlockAndTheBriefAreFullSizeOn32Cores(t *testing.T) {
+	busiest, brief := open(t, "busiest"), open(t, "brief")
+	for cores, want := range map[int]float64{2: 11, 32: 2700, 64: 2700} {
+		if got := busiest.Reads(busiest.Scale(cores)); got != want {
+			t.Errorf("the crowd on %d cores is %v", cores, got)
+		}
+	}
+	if scale := brief.Scale(32); scale.Of(brief.Load.Fill.MB) != 2300 || scale.Of(brief.Load.Fill.Seats) != 2 {
+		t.Errorf("the fill is %+v", brief.Load.Fill)
+	}
 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -12,18 +12,44 @@ func (r *truth) deservesAnchor(ref proof.Ref) bool {
 	return !r.undated[ref] && !r.destroyed[ref] && !r.pruned(ref) && !r.writtenOff(ref.Block, ref.Revision)
 }
 
+// honestStamps returns how many honest peers have a revision's stamp.
+func (w *world) honestStamps(ref proof.Ref) (n int) {
+	for _, p := range w.peers {
+		if p.liar == nil && p.entry(ref).Stamped {
+			n++
+		}
+	}
+	return n
+}
+
+// excuseRottenStamps is called before a fault, and its result after it. That excuses the revisions whose stamps the fault has taken
+// from all honest peers, if more than f had them. So many are all that a closing needs, and no protocol could outlast their loss.
+func (w *world) excuseRottenStamps() (after func()) {
+	stamped := slices.DeleteFunc(slices.Clone(w.truth.saved), func(ref proof.Ref) bool { return w.honestStamps(ref) <= w.genesis.Faults() })
+	return func() {
+		for _, ref := range stamped {
+			w.truth.stampsRotted[ref] = w.honestStamps(ref) == 0
+		}
+	}
+}
+
 // judgeHorizons requires that an honest peer has a stamp for each saved revision by the time that its term is closed.
 func (w *world) judgeHorizons() {
 	for _, ref := range w.truth.saved {
-		if w.truth.closed[ref] || w.ledger.state.Horizon(ref.Block) <= ref.Revision.Term {
-			continue
+		if w.truth.stampsRotted[ref] && w.honestStamps(ref) > 0 {
+			delete(w.truth.stampsRotted, ref)
 		}
-		w.truth.closed[ref] = true
-		w.note("closed term", ref)
-		stamped := slices.ContainsFunc(w.peers, func(p *peer) bool { return p.liar == nil && p.entry(ref).Stamped })
-		if !stamped && w.truth.deservesAnchor(ref) {
-			w.violate("the term of %v, which was saved, was closed before any honest peer had its stamp", ref)
+		if !w.truth.closed[ref] && w.ledger.state.Horizon(ref.Block) > ref.Revision.Term {
+			w.judgeClosing(ref)
 		}
+	}
+}
+
+func (w *world) judgeClosing(ref proof.Ref) {
+	w.truth.closed[ref] = true
+	w.note("closed term", ref)
+	if w.honestStamps(ref) == 0 && !w.truth.stampsRotted[ref] && w.truth.deservesAnchor(ref) {
+		w.violate("the term of %v, which was saved, was closed before any honest peer had its stamp", ref)
 	}
 }
 

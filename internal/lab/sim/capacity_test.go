@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -71,6 +72,7 @@ func quantile(times []time.Duration, percent int) time.Duration {
 }
 
 func TestAtTwiceSaturationMostOfThePeakIsKeptAndAllIsWellTenSecondsLater(t *testing.T) {
+	slow.EvenIfShort(t)
 	for _, c := range []struct {
 		bottleneck           string
 		readers, bytes, peak int // the peak is the reads a second that they could serve if they did nothing else

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
-	"lanternpost.org/lanternpost/internal/protocol/upload"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/upload"
 	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -43,9 +43,9 @@ func (w *world) act() {
 		case dice < 7:
 			c.read(t, name)
 		case dice < 11:
-			c.write(t, name, false)
+			c.write(t, name, false, c.asFolderOrGuarded)
 		case dice < 17:
-			c.write(t, name, true)
+			c.write(t, name, true, c.asFolderOrGuarded)
 		case dice < 19:
 			c.abandon(t, name)
 		default:
@@ -98,6 +98,7 @@ func (c *client) floor(block proof.BlockID) proof.Revision {
 func (c *client) read(t *task, name string) (fresh bool) {
 	block := c.block(name)
 	q, before := quorum.Read{Block: block, Floor: c.floor(block)}, len(c.truth.saved)
+	freshBefore := c.truth.fresh
 	heads := &headCount{Link: t, open: make(map[proof.Term][]proof.Key)}
 	reading, err := c.quorum.Read(heads, q)
 	switch {
@@ -119,6 +120,9 @@ func (c *client) read(t *task, name string) (fresh bool) {
 		c.violate("a read was settled at %v on the word of %d members", reading.Revision(), heads.most)
 	}
 	c.judgeRead(q, reading, err != nil, c.truth.saved[:before])
+	if err != nil && !reading.Gap || reading.Fresh {
+		c.judgeSteady(block, reading, freshBefore)
+	}
 	c.raise(block, reading.Revision())
 	if err == nil {
 		reading.Repair()
@@ -134,7 +138,7 @@ func (w *world) newChange() (proof.Change, []byte) {
 // largeShare of the writes are just long enough to be uploaded in one piece, or in two. Each costs as much to simulate as many others.
 const largeShare = 0.05
 
-func (c *client) write(t *task, name string, conditional bool) (saved bool) {
+func (c *client) write(t *task, name string, conditional bool, amendments ...func(*task, *quorum.Write)) (saved bool) {
 	block := c.block(name)
 	if conditional && c.chance(0.7) {
 		c.raise(block, c.truth.newestSaved(block)) // as if it had just read
@@ -151,6 +155,9 @@ func (c *client) write(t *task, name string, conditional bool) (saved bool) {
 	q.Change.Conditional, q.Change.Parent = conditional, c.floor(block)
 	if c.pruning && !c.isGrantee() && c.chance(0.3) {
 		q.Change.KeepFrom = c.floor(block)
+	}
+	for _, amend := range amendments {
+		amend(t, &q)
 	}
 	before := len(c.truth.saved)
 	acks := &ackCount{Link: t}

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/horizon"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/common/horizon"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
-	"lanternpost.org/lanternpost/internal/protocol/survey"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -325,7 +325,9 @@ func (c *contest) newWrite() quorum.Write {
 
 func (c *contest) put(client *client, t *task) (string, error) {
 	q := c.newWrite()
-	q.Change.Parent = client.floor(c.blocks[0])
+	if q.Change.Parent = client.floor(c.blocks[0]); q.Change.ID[len(q.Change.ID)-1]%2 == 0 {
+		client.guard(t, &q)
+	}
 	err := c.write(client, t, q)
 	if c.metQuota(q, err) {
 		return "put over the quota", c.judgeOverQuota(q, err)

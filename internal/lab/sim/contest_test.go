@@ -46,7 +46,7 @@ func TestHonestCallsSucceedWhileAGangLies(t *testing.T) {
 	}
 }
 
-// The fewest honest members that a proof needs have voted for a proposal, which is then superseded. Its writer could show that proof at any time.
+// The fewest honest members that a proof needs have voted for a proposal, and then for a higher one. The writer could show the first proof at any time.
 func TestAProposalOutlivesItsVotersAmongLiars(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
@@ -68,14 +68,15 @@ func outliveVoters(seed uint64, trace io.Writer) Result {
 	held.Change = change
 	held.Sign(c.keys.Owner)
 	voters := c.honestMembers()[:c.genesis.Faults()+1]
-	for _, p := range voters {
-		if reply := p.Member.Handle(proof.Key{}, &wire.Propose{Proposal: *held, Bytes: content}); !rpc.Is[*wire.Vote](reply) {
-			c.violate("%v answers the proposal with %v", p, reply)
+	higher := *held
+	higher.Revision.Seq++
+	higher.Sign(c.keys.Owner)
+	for _, proposal := range []proof.Proposal{*held, higher} {
+		for _, p := range voters {
+			if reply := p.Member.Handle(proof.Key{}, &wire.Propose{Proposal: proposal, Bytes: content}); !rpc.Is[*wire.Vote](reply) {
+				c.violate("%v answers the proposal with %v", p, reply)
+			}
 		}
-	}
-	c.meddling, c.mustSucceed = 0, true
-	for len(c.truth.saved) == 0 && len(c.result.Violations) == 0 {
-		c.call(c.newcomer(), c.put)
 	}
 	for _, p := range voters {
 		c.redraw()
@@ -85,7 +86,8 @@ func outliveVoters(seed uint64, trace io.Writer) Result {
 		c.runFor(4 * c.genesis.Timing.Handover.Std())
 	}
 	for _, p := range c.honestMembers() {
-		if holds, _ := p.store.Holds(held.Ref()); !holds {
+		top, _ := p.store.Top(held.Block()) // the gang's writer may have had a later revision proven
+		if holds, _ := p.store.Holds(held.Ref()); !holds && held.Revision.After(top.Newest.Revision) {
 			c.violate("%v lacks the proposal, now that its voters have left", p)
 		}
 	}
@@ -93,6 +95,7 @@ func outliveVoters(seed uint64, trace io.Writer) Result {
 }
 
 func TestAContestReplaysExactly(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	for seed := range uint64(5) {
 		var first, second bytes.Buffer
@@ -112,49 +115,50 @@ func TestPlantedBugsAreCaughtInContests(t *testing.T) {
 		pkg, test string
 		edits     []edit
 	}{
-		{"protocol-1", "quorum", "TestAMembersAcknowledgementCountsOnlyOnce", []edit{
-			{"quorum/round.go", "awaited[seat] = nil\n", ""},
-			{"quorum/round.go", "waiting--\n", "awaited[seat], waiting = nil, waiting-1\n"},
-			{"quorum/write.go", "attempts := 0\n", "attempts, once := 0, &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}\n"},
-			{"quorum/write.go", "bare := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}", "bare := once"},
-			{"quorum/write.go", "whole := attempts > 1", "counted, whole := seats.Set(0), attempts > 1"},
-			{"quorum/write.go", "signed.Add(seat, ack.Signature)", "signed.Add(seat, ack.Signature); counted.Add(counted.Len())"},
-			{"quorum/write.go", "return signed.Signers()", "return counted"},
-			{"quorum/write.go", "Certificate: *signed.Certificate()", ""},
+		{"protocol-1", "client/quorum", "TestAMembersAcknowledgementCountsOnlyOnce", []edit{
+			{"client/quorum/round.go", "awaited[seat] = nil\n", ""},
+			{"client/quorum/round.go", "waiting--\n", "awaited[seat], waiting = nil, waiting-1\n"},
+			{"client/quorum/commit.go", "attempts := 0\n", "attempts, once := 0, &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}\n"},
+			{"client/quorum/commit.go", "bare := &wire.Publish{Copy: wire.Copy{Proof: *v.Proof()}}", "bare := once"},
+			{"client/quorum/commit.go", "attempts++\n", "attempts++\nvar counted seats.Set\n"},
+			{"client/quorum/commit.go", "signed.Add(seat, ack.Signature)", "signed.Add(seat, ack.Signature); counted.Add(counted.Len())"},
+			{"client/quorum/commit.go", "return signed.Signers()", "return counted"},
+			{"client/quorum/commit.go", "Certificate: *signed.Certificate()", ""},
 		}},
-		{"protocol-2", "quorum", "TestARevokedWriterCannotMakeAFalseConditionHold", []edit{
-			{"quorum/conditional.go", "ours := w.isOurs(top)", "ours := top.proposal != nil && top.proposal.Change == w.Change"},
-			{"quorum/conditional.go", "!(ours && top.proposal.Writer() == w.Writer.Key())", "!ours"},
+		{"protocol-2", "client/quorum", "TestARevokedWriterCannotMakeAFalseConditionHold", []edit{
+			{"client/quorum/conditional.go", "ours := w.isOurs(top)", "ours := top.proposal != nil && top.proposal.Change == w.Change"},
+			{"client/quorum/conditional.go", "!(ours && top.proposal.Writer() == w.Writer.Key())", "!ours"},
 		}},
-		{"protocol-3", "quorum", "TestOneLiarCannotPushAWriteBeyondTheLastSeq", []edit{
-			{"quorum/round.go", " || bid.Revision.Seq >= neverSeq", ""},
-			{"quorum/round.go", "rival.Seq <= wire.PlainSeq ||", "i == 0 ||"},
+		{"protocol-3", "client/quorum", "TestOneLiarCannotPushAWriteBeyondTheLastSeq", []edit{
+			{"client/quorum/round.go", " || bid.Revision.Seq >= neverSeq", ""},
+			{"client/quorum/round.go", "rival.Seq <= wire.PlainSeq ||", "i == 0 ||"},
 		}},
-		{"protocol-7", "quorum", "TestOneLiarsAnswerToADraftCannotStopLargeWrites", []edit{{"quorum/round.go", " && (rpc.Is[*wire.Propose](a.Request) || rpc.Is[*wire.Publish](a.Request))", ""}}},
-		{"protocol-8", "quorum", "TestOneLiarCannotMakeAWriterGiveUpOnDistantMembersForEver", []edit{{"quorum/round.go", "len(rs.outbid) > w.genesis.Faults()", "len(rs.outbid) > 0"}}},
-		{"protocol-15", "quorum", "TestOneFalseGuideOfFiveCannotStopAWrite", []edit{
-			{"quorum/search.go", "return s.vouched > s.genesis.Faults() &&", "return (s.best.Charter.Term > s.known.Charter.Term || s.vouched > s.genesis.Faults()) &&"},
-			{"quorum/search.go", "wake := s.disputedUntil()", "var wake time.Time"},
-			{"quorum/search.go", " && (s.borneOut || s.vouched > s.genesis.Faults())", ""},
-			{"quorum/route.go", "r.reached.Or(1 << seat)", ""},
-			{"quorum/termwait.go", " || turn > 0 && w.route.found() < w.genesis.Threshold", ""},
-			{"quorum/client.go", " || c.search.correctsAddressIn(c.route)", ""},
-			{"quorum/client.go", "c.search.reach(a.From)\n\t}\n\tif _, query", "}\n\tif _, query"},
-			{"quorum/client.go", "a.Err == nil && seat >= 0", "false"},
-			{"quorum/search.go", "s.reach(a.From)", ""},
-			{"quorum/log.go", "lookup = r.relocate()", ""},
+		{"protocol-7", "client/quorum", "TestOneLiarsAnswerToADraftCannotStopLargeWrites", []edit{{"client/quorum/round.go", " && (rpc.Is[*wire.Propose](a.Request) || rpc.Is[*wire.Publish](a.Request))", ""}}},
+		{"protocol-8", "client/quorum", "TestOneLiarCannotMakeAWriterGiveUpOnDistantMembersForEver", []edit{{"client/quorum/round.go", "len(rs.outbid) > w.genesis.Faults()", "len(rs.outbid) > 0"}}},
+		{"protocol-15", "client/quorum", "TestOneFalseGuideOfFiveCannotStopAWrite", []edit{
+			{"client/quorum/search.go", "return s.vouched > s.genesis.Faults() &&", "return (s.best.Charter.Term > s.known.Charter.Term || s.vouched > s.genesis.Faults()) &&"},
+			{"client/quorum/search.go", "wake := s.disputedUntil()", "var wake time.Time"},
+			{"client/quorum/search.go", " && (s.borneOut || s.vouched > s.genesis.Faults())", ""},
+			{"client/quorum/route.go", "r.reached.Or(1 << seat)", ""},
+			{"client/quorum/termwait.go", " || turn > 0 && w.route.found() < w.genesis.Threshold", ""},
+			{"client/quorum/client.go", " || c.search.correctsAddressIn(c.route)", ""},
+			{"client/quorum/client.go", "c.search.reach(a.From)\n\t}\n\tif _, query", "}\n\tif _, query"},
+			{"client/quorum/client.go", "a.Err == nil && seat >= 0", "false"},
+			{"client/quorum/search.go", "s.reach(a.From)", ""},
+			{"client/quorum/log.go", "lookup = r.relocate()", ""},
 		}},
-		{"transport-2", "quorum", "TestALiarCannotStopReadsByNamingItsFellowsAsCaches", []edit{
-			{"quorum/claims.go", "r.source(cache.ID) != nil || len(named) == maxReferrals || ", ""},
-			{"fetch/fetch.go", " && (o.Only == 0) == (s.Only == 0)", ""},
-			{"fetch/fetch.go", "known.Only |= s.Only", "if known.Only != 0 { known.Only |= s.Only }"},
+		{"transport-2", "client/quorum", "TestALiarCannotStopReadsByNamingItsFellowsAsCaches", []edit{
+			{"client/quorum/caches.go", "r.route.Charter.Seat(c.ID) >= 0", "false"},
+			{"client/quorum/caches.go", "naming <= r.genesis.Faults()", "naming < 0"},
+			{"common/gather/parts.go", " && (l.Only == 0) == (s.Only == 0)", ""},
+			{"common/gather/parts.go", "l.Only |= s.Only", "if l.Only != 0 { l.Only |= s.Only }"},
 		}},
-		{"repair-5", "repair", "TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing", []edit{{"repair/handoff.go", "everyone, m, len(everyone),", "everyone, m, h.r.genesis.Threshold,"}}},
-		{"repair-10", "repair", "TestALateBatchThatEndsInJunkDoesNotCrashTheFetcher", []edit{{"repair/download.go", " && slices.ContainsFunc(p.wants, wanted)", ""}}},
-		{"repair-11", "repair", "TestOneLiarCannotKeepItsNeighboursFromReconcilingWithEachOther", []edit{
-			{"repair/pull.go", "return p.handover || !pruned, err", "return true || pruned, err"},
-			{"repair/pull.go", "} else if useless {", "} else if useless && false {"},
-			{"repair/reconcile.go", "left <= 0 || left <= period/8 && !t.passed {", "(left <= 0 || left <= period/8 && !t.passed) && t.resume == (proof.Key{}) {"},
+		{"repair-5", "peer/repair/release", "TestTwoQuickLiarsCannotKeepAHolderFromEverReleasing", []edit{{"peer/repair/release/handoff.go", "everyone, m, len(everyone),", "everyone, m, h.r.Genesis.Threshold,"}}},
+		{"repair-10", "peer/repair/fetch", "TestALateBatchThatEndsInJunkDoesNotCrashTheFetcher", []edit{{"peer/repair/fetch/download.go", " && slices.ContainsFunc(p.wants, wanted)", ""}}},
+		{"repair-11", "peer/repair/reconcile", "TestOneLiarCannotKeepItsNeighboursFromReconcilingWithEachOther", []edit{
+			{"peer/repair/reconcile/pull.go", "return p.handover || !pruned, err", "return true || pruned, err"},
+			{"peer/repair/reconcile/pull.go", "} else if useless {", "} else if useless && false {"},
+			{"peer/repair/reconcile/reconcile.go", "left <= 0 || left <= period/8 && !t.passed {", "(left <= 0 || left <= period/8 && !t.passed) && t.resume == (proof.Key{}) {"},
 		}},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

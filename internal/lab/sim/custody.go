@@ -18,6 +18,7 @@ import (
 // A release is one round of that job, as it really went.
 type release struct {
 	witnesses []witness
+	pressed   bool // the holder was leaving, or needed room
 
 	// As of the holder's last search for the cohort, which is the last thing that it waits for.
 	charter  *proof.Charter
@@ -25,12 +26,12 @@ type release struct {
 	pendings []proof.Proposal
 }
 
-// A witness is a member that had a term open when the holder's question reached it.
+// A witness is a member as it was when the holder's question reached it.
 type witness struct {
 	*peer
-	term    proof.Term
-	entries []store.Entry // what it had, if it was asked for receipts
-	on      *storetest.Disk
+	standing wire.Standing
+	entries  []store.Entry // what it had, if it was asked for receipts
+	on       *storetest.Disk
 }
 
 func (p *peer) entries() []store.Entry {
@@ -39,7 +40,7 @@ func (p *peer) entries() []store.Entry {
 }
 
 func (p *peer) pendings() []proof.Proposal {
-	all, _ := p.store.Pendings(proof.Prefix{}, proof.BlockID{}, math.MaxUint64, 0)
+	all, _ := p.store.Pendings(proof.Prefix{}, proof.Ref{}, math.MaxUint64, 0)
 	return all
 }
 
@@ -47,13 +48,13 @@ func (p *peer) pendings() []proof.Proposal {
 func (p *peer) Located(route *wire.Route) {
 	r := p.releasing
 	r.charter, r.entries, r.pendings = &route.Charter.Charter, p.entries(), p.pendings()
+	r.pressed = r.pressed || p.leaving || p.store.NeedsRoom()
 }
 
 // testify notes the truth behind an answer to a holder.
 func (p *peer) testify(holder *peer, block proof.BlockID, entries []store.Entry) {
-	if standing, _ := p.Member.Standing(block); standing.Open {
-		holder.releasing.witnesses = append(holder.releasing.witnesses, witness{p, standing.Term, entries, p.disk})
-	}
+	standing, _ := p.Member.Standing(block)
+	holder.releasing.witnesses = append(holder.releasing.witnesses, witness{p, standing, entries, p.disk})
 }
 
 // release runs a round of that job, and judges whatever it has dropped.
@@ -70,6 +71,11 @@ func (p *peer) release(link rpc.Link) (time.Duration, error) {
 			p.seatedAt[seat.Charter.Prefix] = began
 		}
 	}
+	p.judgeRelease(r)
+	return wait, err
+}
+
+func (p *peer) judgeRelease(r *release) {
 	for _, e := range r.entries {
 		if p.entry(e.Ref).IsZero() {
 			p.judgeDrop(r, e)
@@ -81,14 +87,13 @@ func (p *peer) release(link rpc.Link) (time.Duration, error) {
 			p.judgeDroppedProposal(r, pending.Revision)
 		}
 	}
-	return wait, err
 }
 
 // count returns how many members of the newest term that the holder knows had it open, and pass a test.
 func (r *release) count(test func(witness) bool) int {
 	members := make(map[*peer]bool)
 	for _, w := range r.witnesses {
-		if w.term == r.charter.Term && test(w) {
+		if w.standing.Open && w.standing.Term == r.charter.Term && test(w) {
 			members[w.peer] = true
 		}
 	}
@@ -114,11 +119,29 @@ func (p *peer) judgeDrop(r *release, dropped store.Entry) {
 		p.violate("%v dropped %v, which %d open members of term %d had", p, dropped.Revision, n, r.charter.Term)
 		return
 	}
+	for _, m := range r.charter.Members {
+		member := p.byID[m.ID]
+		if !r.pressed && member.liar == nil && !slices.ContainsFunc(r.witnesses, func(w witness) bool { return w.peer == member && had(w) }) {
+			p.violate("%v had room for %v, and dropped it with no receipt from %v", p, dropped.Revision, member)
+		}
+	}
 	// No holder can know of disks that were destroyed after their receipts had left.
 	spared := r.count(func(w witness) bool { return had(w) && w.liar == nil && w.disk == w.on })
 	if spared == 0 && p.liar == nil && dropped.Held && !p.survives(dropped.Ref) {
 		p.note("wiped behind receipts", dropped.Revision)
 		p.truth.destroyed[dropped.Ref] = true
+	}
+}
+
+// crowdHolders makes those need room who have a copy for a cohort with a liar, since only then do they have to let it go.
+func (w *world) crowdHolders() {
+	for _, ref := range w.truth.saved {
+		ch := w.ledger.state.Cohort(ref.Block)
+		for _, p := range w.peers {
+			if w.liarsIn(&ch.Charter) > 0 && ch.Seat(p.id) < 0 && p.entry(ref).Held {
+				p.disk.Crowd()
+			}
+		}
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -328,7 +328,8 @@ func (w *world) divideStewards() {
 
 // register enters the owner's collection in the ledger, with the grantee as a writer or without.
 func (w *world) register(granted bool) {
-	owner, entry := w.keys.Owner, new(record.Register)
+	owner := w.keys.Owner
+	entry := &record.Amend{Collection: owner.Key(), Retention: record.Retention{Chosen: true, Period: w.retention}}
 	if known := w.ledger.state.Collection(owner.Key()); known != nil {
 		entry.Previous = known.Version
 	} else {
@@ -395,16 +396,12 @@ func (w *world) rot() {
 	block := pick(w, w.blocks...)
 	w.judgeSurvival()
 	w.excuseDestroyed(func() {
+		defer w.excuseRottenStamps()()
 		for _, p := range w.peers {
 			top, _ := p.store.Top(block)
 			ref := pick(w, top.Newest.Ref, cmp.Or(top.Pending, top.Newest.Ref))
 			if proposal, err := p.store.Proposal(ref); err == nil && p.liar == nil && w.chance(0.75) {
-				w.note("damaged record", p, ref.Revision)
-				p.disk.Corrupt(proposal.Signature[:])
-				p.findDamage()
-				r := p.releasing // a round that is under way has not dropped it
-				r.entries = slices.DeleteFunc(r.entries, func(e store.Entry) bool { return e.Ref == ref })
-				r.pendings = slices.DeleteFunc(r.pendings, func(o proof.Proposal) bool { return o.Ref() == ref })
+				p.damage(proposal)
 			}
 		}
 	})
@@ -413,6 +410,20 @@ func (w *world) rot() {
 	if w.chance(0.5) {
 		w.replace()
 	}
+}
+
+// damage spoils a proposal's record. A round of release that is under way is not to blame for
+// that, nor for the proposals that this peer has erased because it had the record as a proven order.
+func (p *peer) damage(record *proof.Proposal) {
+	ref, r := record.Ref(), p.releasing
+	proven := !p.entry(ref).IsZero()
+	p.note("damaged record", p, ref.Revision)
+	p.disk.Corrupt(record.Signature[:])
+	p.findDamage()
+	r.entries = slices.DeleteFunc(r.entries, func(e store.Entry) bool { return e.Ref == ref })
+	r.pendings = slices.DeleteFunc(r.pendings, func(o proof.Proposal) bool {
+		return o.Ref() == ref || proven && o.Block() == ref.Block && record.KeepFrom.After(o.Revision)
+	})
 }
 
 func (w *world) restoreOldDisk() {
@@ -426,10 +437,12 @@ func (w *world) restoreOldDisk() {
 	})
 }
 
-// forgetMark lets an old disk pass for one that only crashed, as it can if the stewards have crashed too.
+// forgetMark lets an old disk pass for one that only crashed, as it can if the stewards have gone back too. They keep the lowest mark that there is.
 func (w *world) forgetMark(p *peer) {
 	for _, s := range w.stewards {
+		named, _ := s.state.Peer(p.id)
 		s.peerServer.Marks.Note(p.id, wire.StoreMark{})
+		s.peerServer.Marks.Note(p.id, wire.StoreMark{Store: named.Store, Mark: 1})
 		s.saveMarks()
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/lab/load"
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -23,16 +23,22 @@ type truth struct {
 	voters    map[proof.Hash][]proof.Key // the honest ones, by proposal
 	provable  []*proof.Proposal          // whether or not anyone has put the proof together
 	saved     []proof.Ref
+	fresh     []proof.Ref            // what fresh reads have returned, saved or not
 	destroyed map[proof.Ref]bool     // a fault took the last honest copy
 	closed    map[proof.Ref]bool     // its term has been closed to stamps
 	undated   map[proof.Ref]bool     // it was saved so late that its writer was promised no anchor
 	failed    map[proof.WriteID]bool // the writer was told that it did not take effect
+	folders   map[proof.WriteID]bool // its bytes begin as a manifest
+	guarded   map[proof.WriteID]bool // it must not replace one of those
+
+	stampsRotted map[proof.Ref]bool // see excuseRottenStamps
 }
 
 func newTruth() truth {
 	return truth{
 		charters: make(map[proof.Hash]*wire.Route), voters: make(map[proof.Hash][]proof.Key),
 		destroyed: make(map[proof.Ref]bool), closed: make(map[proof.Ref]bool), undated: make(map[proof.Ref]bool), failed: make(map[proof.WriteID]bool),
+		folders: make(map[proof.WriteID]bool), guarded: make(map[proof.WriteID]bool), stampsRotted: make(map[proof.Ref]bool),
 	}
 }
 
@@ -45,8 +51,10 @@ func (r *truth) termsOf(block proof.BlockID) (terms []proof.Term) {
 	return terms
 }
 
-func (r *truth) newestSaved(block proof.BlockID) (newest proof.Revision) {
-	for _, ref := range r.saved {
+func (r *truth) newestSaved(block proof.BlockID) proof.Revision { return newestOf(r.saved, block) }
+
+func newestOf(refs []proof.Ref, block proof.BlockID) (newest proof.Revision) {
+	for _, ref := range refs {
 		if ref.Block == block && ref.Revision.After(newest) {
 			newest = ref.Revision
 		}
@@ -115,6 +123,17 @@ func (w *world) judgeRead(q quorum.Read, reading quorum.Reading, absent bool, sa
 	}
 }
 
+// judgeSteady holds a read that is fresh, or says "absent", to the fresh reads that had ended when it began.
+func (w *world) judgeSteady(block proof.BlockID, reading quorum.Reading, freshBefore []proof.Ref) {
+	if earlier := newestOf(freshBefore, block); earlier.After(reading.Revision()) {
+		w.violate("a fresh read at %v came after one at %v", reading.Revision(), earlier)
+	}
+	if ref := reading.Ref(); reading.Fresh && !slices.Contains(w.truth.fresh, ref) {
+		w.truth.fresh = append(w.truth.fresh, ref)
+		w.judgeQuorums()
+	}
+}
+
 func (w *world) judgeSaved(q quorum.Write, v proof.Verified, savedBefore []proof.Ref) {
 	if v.Proof().Proposal.Change != q.Change {
 		w.violate("a write was saved as %v, which is another's", v.Revision())
@@ -153,7 +172,7 @@ func (w *world) judgeOrder(what string, block proof.BlockID, revision proof.Revi
 // judgeProposals checks everything that could ever be proven, seen or not.
 func (w *world) judgeProposals() {
 	for i, p := range w.truth.provable {
-		if w.truth.failed[p.ID] {
+		if w.judgeGuarded(p); w.truth.failed[p.ID] {
 			w.violate("%v can be proven, though its writer was told that it had failed", p.Revision)
 		}
 		if ch := &w.truth.charters[p.Charter].Charter; p.Conditional && ch.Incomplete() && ch.Gap.Hides(p.Parent) {
@@ -247,6 +266,7 @@ func (w *world) shortfalls() (left []string) {
 func (w *world) awaitRepair() {
 	var since map[string]time.Duration
 	for end := w.now + recovery; ; w.runFor(2 * time.Second) {
+		w.crowdHolders()
 		still := make(map[string]time.Duration)
 		for _, shortfall := range w.shortfalls() {
 			switch began := cmp.Or(since[shortfall], w.now); {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/cohort"
-	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/protocol/peer/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/peer/repair"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -65,10 +65,17 @@ func (l *liar) lie(from proof.Key, request wire.Message) wire.Message {
 		return reply
 	case *wire.MayWrite:
 		return &wire.Permit{Standing: l.flatter(from, r.Bid.Block())}
+	case *wire.Clearance:
+		if l.chance(0.3) {
+			return &wire.Obstacle{Revision: r.Reservation.Revision, Manifest: l.chance(0.5)}
+		}
+		return &wire.Permit{Standing: l.flatter(from, r.Reservation.Block())}
 	case *wire.Draft:
 		staged := l.staged()
 		staged.Standing = l.flatter(from, r.Bid.Block())
 		return staged
+	case *wire.Deliver:
+		return l.staged()
 	case *wire.Supply:
 		return &wire.Staged{Pieces: l.staged().Pieces | 1<<r.Index}
 	case *wire.FetchStaged:
@@ -81,6 +88,9 @@ func (l *liar) lie(from proof.Key, request wire.Message) wire.Message {
 	case *wire.Propose:
 		return &wire.Vote{Signature: l.Member.VotingKey.Sign(proof.VoteDigest(r.Proposal.Hash()))}
 	case *wire.Publish:
+		if ref := r.Proof.Proposal.Ref(); r.Settle {
+			return &wire.Settled{Standing: l.flatter(from, ref.Block), Keeps: l.chance(0.8), Certificate: &proof.Certificate{Ref: ref}}
+		}
 		return l.acknowledge(from, r.Proof.Proposal.Ref())
 	case *wire.AskAcks:
 		return &wire.Acks{List: slices.Repeat([]wire.Acknowledgement{{Backed: l.chance(0.5), Certified: true}}, len(r.Refs))}

@@ -35,6 +35,8 @@ type Life struct {
 
 	Progress io.Writer // if set, is told of each day as it ends
 	Trace    io.Writer // if set, is told the story
+
+	adjust func(*proof.Genesis) // if set
 }
 
 // A LifeResult is what a [Life] came to. Scripts rely on its JSON form, which docs/lab.md describes.
@@ -100,6 +102,9 @@ func (l Life) found() *model {
 	w.byID, w.callers, w.result.Events = make(map[proof.Key]*peer), make(map[proof.Key]*client), make(map[string]int)
 	w.genesis, w.origin = w.keys.Genesis, w.keys.Now.Std()
 	w.genesis.Name, w.genesis.Timing, w.genesis.FoundingPeers = fmt.Sprint("life ", l.Seed), proof.PublicTiming(), l.Peers
+	if l.adjust != nil {
+		l.adjust(w.genesis)
+	}
 	if err := w.genesis.Seal(); err != nil {
 		panic(err)
 	}

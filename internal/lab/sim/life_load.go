@@ -11,7 +11,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/lab/history"
 	"lanternpost.org/lanternpost/internal/lab/load"
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/proof"
 )
 

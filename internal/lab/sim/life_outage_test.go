@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -15,6 +16,7 @@ var outage = flag.Duration("outage", time.Hour, "how long the stewards stay down
 // keeps its own, as one with a host name would, but loses its disk half way.
 // After each twelfth, every block is read by a reader who has only that genesis.
 func TestWithTheStewardsDownNewReadersFindEveryBlockWhilePeersSleepAndMove(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	m := Life{Seed: 1, Peers: 18, Length: 2 * *outage}.found()
 	defer m.end()

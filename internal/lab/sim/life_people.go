@@ -8,7 +8,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/lab/history"
 	scripts "lanternpost.org/lanternpost/internal/lab/liar"
-	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/protocol/peer/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -44,6 +44,7 @@ type volunteer struct {
 	// A careful liar tells audits the truth, and so is never evicted. The others last for minutes.
 	careful bool
 	script  scripts.Liar
+	boasts  bool // it says that it has every copy and will take any spare one, and serves none
 
 	asleep, gone bool
 	kept         []proof.Prefix // its seats when it last fell asleep
@@ -91,10 +92,30 @@ func (m *model) admit(r role) {
 }
 
 func (v *volunteer) answer(from proof.Key, request wire.Message) wire.Message {
+	if v.boasts {
+		if lie := v.boast(request); lie != nil {
+			return lie
+		}
+	}
 	if v.lies == nil || v.careful && v.callers[from] == nil && wire.ClassOf(request) == wire.Read {
 		return v.Handle(from, request)
 	}
 	return v.script.Handle(v.lies, rpc.HandlerFunc(v.Handle), from, request)
+}
+
+func (v *volunteer) boast(request wire.Message) wire.Message {
+	switch m := request.(type) {
+	case *wire.Survey:
+		standing, _ := v.Member.Standing(m.Block)
+		return &wire.Surveyed{Standing: wire.Standing{Term: standing.Term, Open: true}, Custody: slices.Repeat([]wire.Custody{wire.Has}, len(m.Holdings))}
+	case *wire.KeepSpare:
+		return new(wire.Done)
+	case *wire.AskSample:
+		return &wire.Sample{Bytes: make([]byte, wire.LeafBytes)}
+	case *wire.FetchBlocks, *wire.CopyPiece, *wire.Fetch, *wire.FetchBytes, *wire.Query, *wire.Challenge:
+		return wire.Fail(wire.ErrMissing)
+	}
+	return nil
 }
 
 // knows reports whether a caller is a neighbour or a steward. No node can hide who it is here, as if its address were known.

@@ -45,7 +45,7 @@ func (w *world) liarsIn(ch *proof.Charter) (n int) {
 	return n
 }
 
-// judgeQuorums is for whenever a term opens at a member, or a write is saved.
+// judgeQuorums is for whenever a term opens at a member, a write is saved, or a read is fresh.
 func (w *world) judgeQuorums() {
 	for _, name := range w.names {
 		block := w.block(name)
@@ -59,6 +59,9 @@ func (w *world) judgeQuorums() {
 			}
 			if saved := w.truth.newestSaved(block); w.overlooks(o, block, saved, newestProof) {
 				w.violate("a quorum of term %d would tell a reader nothing of %v, which was saved", o.Term, saved)
+			}
+			if fresh := newestOf(w.truth.fresh, block); w.overlooks(o, block, fresh, newestProof) {
+				w.violate("a quorum of term %d would tell a reader nothing of %v, which a fresh read has returned", o.Term, fresh)
 			}
 			if provable := w.truth.newestProvable(name); w.overlooks(o, block, provable, highestItem) {
 				w.violate("a quorum of term %d would tell a writer nothing of %v, which can be proven", o.Term, provable)

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/directory"
-	"lanternpost.org/lanternpost/internal/protocol/dispatch"
-	"lanternpost.org/lanternpost/internal/protocol/piece"
-	"lanternpost.org/lanternpost/internal/protocol/repair"
+	"lanternpost.org/lanternpost/internal/protocol/common/directory"
+	"lanternpost.org/lanternpost/internal/protocol/common/piece"
+	"lanternpost.org/lanternpost/internal/protocol/peer/dispatch"
+	"lanternpost.org/lanternpost/internal/protocol/peer/repair"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -93,7 +93,7 @@ func (p *peer) findDamage() {
 	for _, e := range p.entries() {
 		_, _ = p.store.Proof(e.Ref)
 	}
-	_, _ = p.store.Pendings(proof.Prefix{}, proof.BlockID{}, math.MaxUint64, 0)
+	_, _ = p.store.Pendings(proof.Prefix{}, proof.Ref{}, math.MaxUint64, 0)
 }
 
 func (p *peer) start() {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/directory"
+	"lanternpost.org/lanternpost/internal/protocol/common/directory"
 	"lanternpost.org/lanternpost/proof"
 )
 

@@ -87,6 +87,7 @@ type world struct {
 	gang      *gang           // in a contest, it answers for the liars,
 	distances []time.Duration // and each peer is at one of these
 	quota     int64           // of the collection, or zero for none
+	retention proof.Duration  // of the collection; with none, a prune erases at once
 
 	model *model // of volunteers' lives, which then takes the place of the faults and the judge
 }

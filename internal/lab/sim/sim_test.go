@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 var (
@@ -26,6 +28,7 @@ var (
 )
 
 func TestPromisesHoldUnderEverySeed(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	batch := *seeds
 	if *hunt {
@@ -45,7 +48,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 		"saved write", "saved in pieces", "conflict", "unknown write", "fresh read", "unconfirmed read", "equivocation", "smuggled proof", "abandoned proof",
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "merge", "stamp", "closed term", "incomplete", "healed", "written off", "total loss", "read with a gap",
 		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation", "shed", "uplink wait", "queued at the limit", "uplink overflow",
-		"interrupted fetch", "release amid faults", "dropped proposal", "pruned", "forged order", "damaged record",
+		"interrupted fetch", "release amid faults", "dropped proposal", "pruned", "forged order", "damaged record", "folder spared",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)
@@ -68,6 +71,7 @@ func TestALongRunAccountsForItsSeedsInOrder(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	for seed := range uint64(10) { // the last has an overload
 		var first, second bytes.Buffer
@@ -82,21 +86,24 @@ func TestASeedReplaysExactly(t *testing.T) {
 // Each bug is planted in the shipped source, by an overlay that only the compiler sees.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range []struct{ name, file, old, new string }{
-		{"a closed term stays open", "cohort/handover.go", "m.learn(&r.New, false)", "false, error(nil)"},
-		{"an incomplete term does not wait for leases", "cohort/lapse.go", "out >= h.genesis.Threshold", "true"},
-		{"pending proposals are not carried over", "cohort/merge.go", "s.queue = append(s.queue, *p)", ""},
-		{"reservations are not honoured", "cohort/vote.go", "held != nil && !honours(r, ref, held)", "false"},
-		{"a copy is released on too few receipts", "repair/handoff.go", "if open >= t &&", "if open >= t-1 &&"},
-		{"two stewards of four can grant a lease", "membership/seats.go", "t.leased >= b.council.Quorum()", "t.leased > faults"},
-		{"a steward that restarts forgets its leases", "stewardship/leases.go", "min(now.Sub(b.opened), ", "min("},
-		{"a write-off is forgotten", "ledger/review.go", "proof.Gap{To: next.writtenOffTo}", "proof.Gap{}"},
-		{"n-t+1 members who have closed a term are taken to fence it", "cohort/lapse.go", "out >= h.genesis.Threshold", "out > h.genesis.CohortSize-h.genesis.Threshold"},
-		{"a member that has lost a record still vouches for its block", "cohort/serve.go", " && top.Lost.IsZero()", ""},
+		{"a closed term stays open", "peer/cohort/handover.go", "m.learn(&r.New, false)", "false, error(nil)"},
+		{"an incomplete term does not wait for leases", "peer/cohort/lease_expiry.go", "out >= h.genesis.Threshold", "true"},
+		{"pending proposals are not carried over", "peer/cohort/merge.go", "s.queue = append(s.queue, *p)", ""},
+		{"reservations are not honoured", "peer/cohort/vote.go", "held != nil && !honours(r, ref, held)", "false"},
+		{"a pending folder is no obstacle", "peer/cohort/clearance.go", "if !ref.Revision.After(checked) {", "if true {"},
+		{"a copy is released on too few receipts", "peer/repair/release/handoff.go", "h.mayGo(asked, open, answered)", "h.mayGo(asked, open+1, answered)"},
+		{"a holder with room does not wait for the last member", "peer/repair/release/rule.go", "return awaited == 0", "return awaited <= 1"},
+		{"two stewards of four can grant a lease", "peer/membership/seats.go", "t.leased >= b.council.Quorum()", "t.leased > faults"},
+		{"a steward that restarts forgets its leases", "steward/stewardship/leases.go", "min(now.Sub(b.opened), ", "min("},
+		{"a write-off is forgotten", "steward/ledger/review.go", "proof.Gap{To: next.writtenOffTo}", "proof.Gap{}"},
+		{"n-t+1 members who have closed a term are taken to fence it", "peer/cohort/lease_expiry.go", "out >= h.genesis.Threshold", "out > h.genesis.CohortSize-h.genesis.Threshold"},
+		{"a member that has lost a record still vouches for its block", "peer/cohort/serve.go", " && top.Lost.IsZero()", ""},
 		{"a member that has lost a record still hands its term over", "../storage/store/lost.go", "len(lost) > 0", "len(lost) < 0"},
-		{"a conflict is reported over a revision that may not be saved", "quorum/conditional.go", "// Members who voted for it have the bytes,", "if true { return v, nil } //"},
-		{"members make no certificates", "repair/certify.go", "if len(routes) == 0 {", "if true {"},
-		{"a member signs for bytes that it lacks", "repair/certify.go", "if !held[i] {", "if false {"},
-		{"a revoked writer is obeyed", "membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
+		{"a conflict is reported over a revision that may not be saved", "client/quorum/conditional.go", "// Members who voted for it have the bytes,", "if true { return v, nil } //"},
+		{"a read is fresh on a proof that few members keep", "client/quorum/tally/tally.go", "return count >= t.genesis.Threshold ||", "return count > 0 ||"},
+		{"members make no certificates", "peer/repair/certify/certify.go", "if len(routes) == 0 {", "if true {"},
+		{"a member signs for bytes that it lacks", "peer/repair/certify/certify.go", "if !held[i] {", "if false {"},
+		{"a revoked writer is obeyed", "peer/membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()

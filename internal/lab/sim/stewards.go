@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
-	"lanternpost.org/lanternpost/internal/protocol/stewardship"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/steward/stewardship"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"

@@ -115,6 +115,11 @@ func (t tampering) change(v reflect.Value) {
 // tempting chooses a field. A list or an optional part leaves more room for a lie than a number does,
 // and most of all one that the truth leaves out, since honest runs seldom try what comes of it.
 func (t tampering) tempting(fields []reflect.Value) reflect.Value {
+	for _, f := range fields {
+		if f.Type() == reflect.TypeFor[wire.Advice]() { // its list is as tempting as one of the message's own
+			fields = append(fields, f.FieldByName("Holders"))
+		}
+	}
 	unused := slices.DeleteFunc(slices.Clone(fields), func(f reflect.Value) bool {
 		return !(f.Kind() == reflect.Slice && f.Len() == 0 || f.Kind() == reflect.Pointer && f.IsNil())
 	})
@@ -183,6 +188,9 @@ func (t tampering) invent(v reflect.Value, i int) {
 	switch p := v.Addr().Interface().(type) {
 	case *proof.Contact:
 		*p = t.contact(i)
+		return
+	case *wire.PieceSet:
+		*p = 1 << choose(t.plan, 0, i%wire.MaxPieces)
 		return
 	case *proof.Proposal:
 		if t.plan.IntN(3) > 0 && t.forge(&p.Bid) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,6 +48,7 @@ type Node struct {
 	current  *life
 	starts   int
 	spentCPU time.Duration // by its earlier lives
+	release  func()        // frees the sockets of a life that was killed in silence; or nil
 }
 
 // A life is one run of a node's process.
@@ -81,6 +83,14 @@ func (n *Node) Start() error {
 	return nil
 }
 
+// StartWithoutPeers starts a steward as its operator would with --without-peers, now and at its later starts.
+func (n *Node) StartWithoutPeers() error {
+	n.mu.Lock()
+	n.spec.WithoutPeers = true
+	n.mu.Unlock()
+	return n.Start()
+}
+
 // Move gives a peer that is not running another address on this machine, from its next start on.
 func (n *Node) Move() (err error) {
 	n.bed.mu.Lock()
@@ -99,6 +109,7 @@ func (n *Node) Move() (err error) {
 // furnish makes the node's folder, and settles how it starts.
 func (n *Node) furnish() (err error) {
 	n.spec.Role, n.spec.Listen, n.spec.Consensus = n.Role, n.Addrs, n.place.Consensus
+	n.spec.SocketBytes = n.bed.config.SocketBytes
 	if len(n.bed.fleet.Hosts) > 0 {
 		n.spec.Announce, n.spec.Consensus = n.Addrs, fleet.Everywhere(n.place.Consensus)
 		if n.spec.Listen, err = transport.Multiaddrs(fleet.Everywhere(n.place.Listen)); err != nil {
@@ -135,6 +146,7 @@ func (n *Node) launch() error {
 		return err
 	}
 	n.site.dead.Store(false)
+	n.releaseSockets()
 	err = n.site.enter(func() (err error) {
 		l.Process, err = localnet.Start(cmd, n.LogPath())
 		return err
@@ -192,11 +204,38 @@ func (n *Node) PID() int {
 	return 0
 }
 
-// Kill ends the node with no warning. On a WAN its machine falls silent too,
+// Kill ends the node with no warning. On a WAN or on many machines it falls silent too,
 // so that no connection is reset and no port is found closed.
 func (n *Node) Kill() {
 	n.site.dead.Store(true)
+	n.end(func(l *life) {
+		if n.bed.fleet.N > 1 {
+			release, err := deafen(l.Pid)
+			if err != nil {
+				slog.Warn("a killed node's ports will answer that they are closed", "node", n.Name, "err", err)
+			}
+			n.mu.Lock()
+			n.release = release
+			n.mu.Unlock()
+		}
+		l.Kill()
+	})
+}
+
+// releaseSockets needs n.mu.
+func (n *Node) releaseSockets() {
+	if n.release != nil {
+		n.release()
+		n.release = nil
+	}
+}
+
+// close leaves nothing of the node but its files.
+func (n *Node) close() {
 	n.end(func(l *life) { l.Kill() })
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.releaseSockets()
 }
 
 // Stop ends the node cleanly.
@@ -218,6 +257,16 @@ func (n *Node) Leave(ctx context.Context) error {
 	}
 	defer n.Stop()
 	return l.control.Leave(ctx)
+}
+
+// BeginToLeave has the peer give up its seats, and leaves it running.
+func (n *Node) BeginToLeave(ctx context.Context) error {
+	l := n.life()
+	if l == nil {
+		return ErrDown
+	}
+	go func() { _ = l.control.Leave(ctx) }() // it is not expected to finish
+	return nil
 }
 
 func (n *Node) Pause() error  { return n.signal(syscall.SIGSTOP) }

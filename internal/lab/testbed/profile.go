@@ -6,13 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
-	"slices"
 	"sync"
 )
 
-// Profile starts CPU profiles, in dir, of this process and of every running node.
+// Profile starts CPU profiles, in dir, of this process and of those nodes that are running.
 // A node that dies before stop leaves none.
-func (b *Bed) Profile(ctx context.Context, dir string) (stop func() error, err error) {
+func (b *Bed) Profile(ctx context.Context, dir string, nodes []*Node) (stop func() error, err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -24,7 +23,7 @@ func (b *Bed) Profile(ctx context.Context, dir string) (stop func() error, err e
 		return nil, errors.Join(err, file.Close())
 	}
 	var stops []func()
-	for _, n := range slices.Concat(b.Stewards(), b.Peers()) {
+	for _, n := range nodes {
 		path := filepath.Join(dir, n.Name+".pprof")
 		if control, err := n.Control(); err == nil && control.StartProfile(ctx, path) == nil {
 			stops = append(stops, func() {

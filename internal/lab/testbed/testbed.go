@@ -27,9 +27,11 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/fleet"
 	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/lab/node"
-	"lanternpost.org/lanternpost/internal/protocol/ledger"
+	"lanternpost.org/lanternpost/internal/protocol/peer/membership"
+	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/transport"
+	"lanternpost.org/lanternpost/internal/transport/datagram"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -41,6 +43,8 @@ const (
 	askTimeout = 2 * time.Second
 	// startGap is the mean time between two founders' starts, over all machines.
 	startGap = time.Millisecond / 2
+	// fleetStartGap takes its place on many machines. The stewards enrol about 600 peers a second, and one that falls behind may never catch up.
+	fleetStartGap = 1750 * time.Microsecond
 )
 
 // Config says what to start.
@@ -53,6 +57,11 @@ type Config struct {
 	WAN     *WAN        // nil for no delay line
 
 	NoCaches bool // peers leave hot blocks to their cohorts
+	// SocketBytes, if set, caps the buffers of UDP sockets: the nodes', and from then on all of this process's.
+	SocketBytes int
+
+	Watch string     // if set, the file in which peers record their steps
+	Made  func(*Bed) // if set, is called before any node starts
 
 	// Outside, if set, are the machines on which [Host] runs all the nodes.
 	Outside []string
@@ -89,6 +98,9 @@ func Start(ctx context.Context, c Config) (*Bed, error) {
 	}
 	b := newBed(c)
 	err := b.found()
+	if err == nil && c.Made != nil {
+		c.Made(b)
+	}
 	if err == nil {
 		err = b.start(ctx)
 	}
@@ -122,6 +134,9 @@ func (b *Bed) found() (err error) {
 	}
 	if c.WAN != nil && len(b.fleet.Hosts) > 0 {
 		return errors.New("a wan runs on one machine")
+	}
+	if c.SocketBytes > 0 {
+		datagram.CapBuffers(c.SocketBytes)
 	}
 	if c.WAN != nil {
 		if err := b.wan.open(c.WAN, b.path); err != nil {
@@ -164,11 +179,11 @@ func (b *Bed) add(number int) (*Node, error) {
 		return nil, err
 	}
 	if number < c.Stewards {
-		if place.Consensus, err = b.address(site, b.fleet.Consensus, number); err != nil {
+		if place.Consensus, err = b.address(site, b.fleet.Consensus, number, consensusPort); err != nil {
 			return nil, err
 		}
 	}
-	if place.Listen, err = b.address(site, b.fleet.Node, number); err != nil {
+	if place.Listen, err = b.address(site, b.fleet.Node, number, nodePort); err != nil {
 		return nil, err
 	}
 	addrs, err := transport.Multiaddrs(place.Listen)
@@ -179,6 +194,7 @@ func (b *Bed) add(number int) (*Node, error) {
 		Contact: proof.Contact{ID: place.ID, Addrs: addrs}, Name: place.Name, Role: place.Role,
 		Dir: filepath.Join(c.Dir, place.Name), Local: b.fleet.Runs(number), bed: b, place: place, site: site,
 	}
+	n.spec.Watch, n.spec.Founder = c.Watch, number < c.Stewards+c.Peers
 	if c.WAN == nil {
 		n.spec.Script.Conditions = b.conditions
 	}
@@ -199,15 +215,14 @@ func (b *Bed) siteOf(number int, id proof.Key) (*site, error) {
 	return s, b.wan.plugIn(s, nodeAddress(number), mbit, w.Queue)
 }
 
-func (b *Bed) address(s *site, inFleet func(int) (string, error), number int) (string, error) {
+func (b *Bed) address(s *site, inFleet func(int) (string, error), number int, onWAN string) (string, error) {
 	if len(b.fleet.Hosts) > 0 {
 		return inFleet(number)
 	}
-	addr, err := b.ports.Take()
-	if _, port, _ := net.SplitHostPort(addr); s.ip != "" {
-		addr = net.JoinHostPort(s.ip, port)
+	if s.ip != "" {
+		return net.JoinHostPort(s.ip, onWAN), nil
 	}
-	return addr, err
+	return b.ports.Take()
 }
 
 // Invite returns an invitation for one peer or collection.
@@ -225,14 +240,25 @@ func (b *Bed) start(ctx context.Context) error {
 	if err := b.register(ctx); err != nil {
 		return fmt.Errorf("the owner was not registered: %w", err)
 	}
+	gap := startGap
+	if b.fleet.N > 1 {
+		gap = fleetStartGap
+	}
 	if err := each(b.Peers(), func(n *Node) error {
-		time.Sleep(rand.N(time.Duration(b.config.Peers) * startGap))
+		time.Sleep(rand.N(time.Duration(b.config.Peers) * gap))
 		return n.Start()
 	}); err != nil {
 		return err
 	}
 	if err := b.await(ctx, func() error { _, err := b.Locate(ctx, proof.BlockID{}); return err }); err != nil {
 		return fmt.Errorf("no cohorts were seated: %w", err)
+	}
+	if first, last := membership.FoundingTurns(b.Genesis); last > 0 { // calls that came sooner would only burden the stewards
+		select {
+		case <-time.After(last + first/2):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	return nil
 }
@@ -247,7 +273,11 @@ func (b *Bed) register(ctx context.Context) error {
 			return err
 		}
 		go func() {
-			if err := network.Register(ctx, b.Owner, b.Invite(record.ForCollections, "owner")); err != nil {
+			atOnce := client.RegisterOptions{Retention: new(time.Duration)} // so that holders really drop what a run prunes
+			if record.FirstLevel(b.Genesis) < record.Level5 {
+				atOnce.Retention = nil
+			}
+			if _, err := network.Client(b.Owner, nil).Register(ctx, b.Invite(record.ForCollections, "owner"), atOnce); err != nil {
 				cancel(err)
 			}
 		}()
@@ -425,7 +455,7 @@ func (b *Bed) Close() {
 	for _, network := range b.networks {
 		network.Close()
 	}
-	each(b.Nodes(), func(n *Node) error { n.Kill(); return nil })
+	each(b.Nodes(), func(n *Node) error { n.close(); return nil })
 	if b.transport != nil {
 		b.transport.Close()
 	}

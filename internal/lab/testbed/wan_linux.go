@@ -72,7 +72,8 @@ func (d *delayLine) plugIn(s *site, addr netip.Addr, mbit float64, queue time.Du
 	link := linkOf(mbit, mbit)
 	link.Queue = cmp.Or(queue, link.Queue)
 	host, err := d.AddHost(addr.String(), link)
-	s.ip, s.enter, s.cap = addr.String(), host.Do, host.Cap
+	s.ip, s.enter, s.cap, s.capDown = addr.String(), host.Do, host.Cap, host.CapDown
+	s.mbit, s.congested = mbit, host.CongestedSince
 	return err
 }
 

@@ -1,23 +1,25 @@
-// Package hot lets a crowd read one block without all of it going through the cohort's uplinks.
+// Package hot lets many read one block without all of it going through the cohort's uplinks.
 //
-// Each piece of the block has its own line of caches, which every peer can work out from the directory.
-// A member whose uplink has a queue because of the block recruits as much of each line as the demand
-// needs, and its heads name those caches in place of the bytes. A cache holds just its one piece, and gets
-// that from a cache further up the line. So a new revision costs the cohort three copies, however large the crowd.
+// Each piece of the block has its own line of peers, which every peer can work out from the directory. Once the block
+// takes a tenth of the members' uplinks, they recruit as much of each line as the demand needs, as holders beside themselves.
+// A holder caches just its one piece, and gets that from further up the line when the block is written. So a new revision
+// costs the cohort one to three copies, however large the crowd. Heads and guides name the holders to readers.
 //
 // Heads always come from the cohort, so nothing here bears on freshness. Pieces prove themselves, so nothing
-// here is trusted. A cache fetches a piece only if a member has allowed that and somebody has asked for one.
+// here is trusted. A holder fetches a piece only if a member has allowed that and somebody has asked for the block's bytes.
 package hot
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
-	"lanternpost.org/lanternpost/internal/protocol/piece"
+	"lanternpost.org/lanternpost/internal/protocol/common/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -31,6 +33,9 @@ const (
 	maxCrowds = 64
 	// Once no piece has been asked for in idleAfter, which is longer than any read should take, that memory is freed.
 	idleAfter = 3 * time.Second
+	// A peer whose own blocks take loadedShare of its uplink makes a poor holder. What it sends as a holder does not count,
+	// or it would lose its place for doing its work.
+	loadedShare = 0.5
 )
 
 // A Directory lists the network's cohorts and peers. All peers have the same one, but for a short lag.
@@ -45,6 +50,7 @@ type Config struct {
 	CohortSize int
 	Caller     rpc.Caller
 	Directory  Directory
+	Verifier   *proof.Verifier
 	Counters   *flow.Counters
 	// Disabled lets the lab compare a run with caches and one without. No gain from it was established: in one run each of cold
 	// readers without caches, large reads had a p99 of 487 ms in town and 9,437 in home (docs/performance.md). It is off because a
@@ -70,17 +76,21 @@ type Node struct {
 	cut    *recent.Map[proof.Ref, func() []*wire.Piece]
 	rings  *recent.Map[proof.BlockID, *ring]
 	crowds *recent.Map[target, *crowd]
+	trails *recent.Map[proof.BlockID, *trail]
 
-	failedAt *recent.Map[proof.BlockID, time.Time] // when a piece of each could last not be had
+	swampedAt *recent.Map[proof.BlockID, time.Time] // when each one's cohort was last found so
 
 	mu         sync.Mutex // guards the entries
 	cached     *recent.Map[pieceID, *entry]
-	waiting    int                       // requests, in all entries
-	wanted     *recent.Map[lineID, bool] // a piece has been asked for since one was last fetched ahead
+	waiting    int // requests, in all entries
+	duties     *recent.Map[lineID, *duty]
 	recruiters *flow.RateLimit
 
-	recruitsMu sync.Mutex
-	recruits   flow.Bucket // of the requests that it sends to caches
+	budgetsMu        sync.Mutex
+	recruits, checks flow.Bucket // of the short requests that readers make it send, and of the pieces that it reads from holders
+
+	ownMu sync.Mutex
+	own   flow.DecayingSum // the bytes that it has sent in pieces of its own blocks
 }
 
 // New returns a node that does nothing until it is asked.
@@ -90,9 +100,10 @@ func New(c Config) *Node {
 		cut:        recent.New[proof.Ref, func() []*wire.Piece](maxCut),
 		rings:      recent.New[proof.BlockID, *ring](maxRings),
 		crowds:     recent.New[target, *crowd](maxCrowds),
-		failedAt:   recent.New[proof.BlockID, time.Time](maxCached),
+		swampedAt:  recent.New[proof.BlockID, time.Time](maxCached),
 		cached:     recent.New[pieceID, *entry](maxCached),
-		wanted:     recent.New[lineID, bool](maxCached),
+		duties:     recent.New[lineID, *duty](maxCached),
+		trails:     recent.New[proof.BlockID, *trail](maxTrails),
 		recruiters: flow.NewRateLimit(recruitInterval, recruitBurst),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
@@ -105,9 +116,9 @@ func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
 	if e, ok := n.cached.Get(pieceID{r.Ref, r.Index}); ok && e.piece.Load() != nil {
 		return e.piece.Load()
 	}
-	if cache := n.redirect(r, true); cache != nil { // which also clears the queue of those who came before the block was hot
+	if n.refuses(r, true) { // which also clears the queue of those who came before the block was crowded
 		n.Counters.Count(flow.SentToCaches)
-		return cache
+		return wire.Fail(wire.ErrBusy)
 	}
 	pieces := n.cut.Memo(r.Ref, func() func() []*wire.Piece {
 		return sync.OnceValue(func() []*wire.Piece { // since a read asks for several pieces together
@@ -122,7 +133,21 @@ func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
 	if r.Index >= len(pieces) {
 		return wire.Fail(wire.ErrMissing)
 	}
+	n.sentOwn(len(pieces[r.Index].Bytes))
 	return pieces[r.Index]
+}
+
+func (n *Node) sentOwn(bytes int) {
+	n.ownMu.Lock()
+	defer n.ownMu.Unlock()
+	n.own = n.own.Plus(time.Now(), steadily, float64(bytes), math.Inf(1))
+}
+
+// isLoaded returns [wire.Recruited.Loaded], for a peer with some uplink.
+func (n *Node) isLoaded(u wire.Uplink) bool {
+	n.ownMu.Lock()
+	defer n.ownMu.Unlock()
+	return n.own.Value(time.Now(), steadily)/steadily.Seconds() > loadedShare*float64(cmp.Or(u.BytesPerSecond, flow.UsualUplink))
 }
 
 // noteKept has Sweep free what has just been put in memory, even if no piece is ever asked for.

@@ -2,6 +2,7 @@ package hot_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,10 +36,11 @@ func (w *town) ask(from, to proof.Contact, request wire.Message) error {
 func (w *town) ref() proof.Ref { return w.newest.Load().Proof.Proposal.Ref() }
 
 func (w *town) isHot() bool {
-	return w.houses[w.members[0].ID].Crowded(w.ref().Block, proof.Revision{})
+	return w.houses[w.members[0].ID].Withholds(&wire.Query{Block: w.ref().Block, MaxBytes: proof.MaxBlockBytes, TakesCaches: true})
 }
 
 func TestACrowdOfAnySizeIsServedQuicklyWhileItsBlockIsRewritten(t *testing.T) {
+	slow.EvenIfShort(t)
 	for _, times := range []float64{0.5, 1, 4} {
 		inTown(t, village, func(w *town) {
 			w.spoil(time.Second)
@@ -47,6 +49,17 @@ func TestACrowdOfAnySizeIsServedQuicklyWhileItsBlockIsRewritten(t *testing.T) {
 			if copies := float64(w.seeds.Load()) / pieces / float64(w.seq.Load()); copies > 3.5 {
 				t.Errorf("at %v times its uplinks, the cohort sent %.1f copies of each revision to caches", times, copies)
 			}
+		})
+	}
+}
+
+func TestEveryLargeCrowdIsServedQuicklyJustAfterCachesHaveDied(t *testing.T) {
+	slow.Test(t)
+	for i := 0; i < 20 && !t.Failed(); i++ {
+		inTown(t, village, func(w *town) {
+			w.spoil(time.Second)
+			w.keepWriting(500 * time.Millisecond)
+			wantQuick(t, w.crowd(4, 4*time.Second))
 		})
 	}
 }
@@ -64,6 +77,7 @@ func TestEveryCrowdIsServedQuicklyThoughACacheWaitsForItsPiece(t *testing.T) {
 }
 
 func TestBlocksOfAnySizeAreCached(t *testing.T) {
+	slow.EvenIfShort(t)
 	for _, size := range []int{64 << 10, 150 << 10, proof.MaxBlockBytes} {
 		inTown(t, plan{cohortMbit: 10, peers: 60, size: size}, func(w *town) {
 			wantQuick(t, w.crowd(2, 3*time.Second))
@@ -72,6 +86,7 @@ func TestBlocksOfAnySizeAreCached(t *testing.T) {
 }
 
 func TestACrowdIsServedThoughTwoMembersAreDead(t *testing.T) {
+	slow.EvenIfShort(t)
 	inTown(t, village, func(w *town) {
 		w.houses[w.members[0].ID].dead.Store(true)
 		w.houses[w.members[2].ID].dead.Store(true) // which names caches for the same pieces
@@ -81,6 +96,7 @@ func TestACrowdIsServedThoughTwoMembersAreDead(t *testing.T) {
 }
 
 func TestTheNumberOfCachesFollowsTheCrowd(t *testing.T) {
+	slow.EvenIfShort(t)
 	caches := func(times float64) (count int) {
 		inTown(t, plan{cohortMbit: 50, peers: 200, size: 512 << 10}, func(w *town) {
 			w.crowd(times, 2*time.Second)
@@ -101,9 +117,14 @@ func TestABlockGoesBackToItsCohortWhenTheCrowdHasGone(t *testing.T) {
 		if w.houses[w.members[0].ID].Voted(&w.newest.Load().Proof.Proposal) > 0 {
 			t.Error("a proposal that was sent again was held again")
 		}
-		w.crowd(0.05, 5*time.Second)
-		if fills := w.fills.Load(); w.isHot() || w.write() > 0 || w.fills.Load() > fills {
+		if w.crowd(0.05, 5*time.Second); w.isHot() || w.write() > 0 {
 			t.Error("the block is still hot")
+		}
+		w.crowd(0.01, 25*time.Second)
+		fills := w.fills.Load()
+		w.write()
+		if time.Sleep(time.Second); w.fills.Load() > fills {
+			t.Error("holders are still being filled")
 		}
 	})
 }
@@ -203,10 +224,10 @@ func TestAnAuditorIsNotSentToTheCaches(t *testing.T) {
 		query := func(takesCaches bool) *wire.Head {
 			return member.Query(&wire.Query{Block: w.ref().Block, WithProof: true, MaxBytes: proof.MaxBlockBytes, TakesCaches: takesCaches}, w.member).(*wire.Head)
 		}
-		if head := query(true); !head.Hot() || len(head.Copy.Bytes) > 0 {
+		if head := query(true); len(head.Advice.Holders) == 0 || len(head.Copy.Bytes) > 0 {
 			t.Fatal("the block is not hot")
 		}
-		if head := query(false); head.Hot() || len(head.Copy.Bytes) != w.size {
+		if head := query(false); len(head.Advice.Holders) > 0 || len(head.Copy.Bytes) != w.size {
 			t.Error("an auditor was sent to the caches")
 		}
 	})
@@ -247,21 +268,137 @@ func TestDeadCachesHoldUpAVoteOnlyForAWhile(t *testing.T) {
 	})
 }
 
-func TestMembersStopNamingCachesThatLie(t *testing.T) {
-	if knownbug.Open(t, "transport-744", "caches that have lied to every reader are still named") {
+func TestReadersWhomTheCohortCanCarryCostItOneCopyAndNoRoundTrip(t *testing.T) {
+	slow.EvenIfShort(t)
+	inTown(t, plan{cohortMbit: 50, peers: 60, size: proof.MaxBlockBytes, routeless: true, seed: 1}, func(w *town) {
+		w.keepWriting(time.Second)
+		first := w.crowd(0.3, 10*time.Second) // in which the guides come to hear of the holders
+		w.fromMembers.Store(0)
+		later := w.crowd(0.3, 10*time.Second)
+		took := latencies(append(first, later...), 0, time.Hour)
+		copies := float64(w.seeds.Load()) / wire.MaxPieces / float64(w.seq.Load())
+		share := float64(w.fromMembers.Load()) / wire.MaxPieces / float64(len(later))
+		if took[len(took)/2] > 3*townTrip || p99(took) > 250*time.Millisecond || copies > 1.2 || share > 0.5 {
+			t.Errorf("p50 was %v and p99 %v; the cohort sent %.1f copies of each revision, and %.2f of the readers' pieces", took[len(took)/2], p99(took), copies, share)
+		}
+	})
+}
+
+func TestNoHolderIsFilledForABlockThatIsWrittenAsOftenAsItIsRead(t *testing.T) {
+	inTown(t, village, func(w *town) {
+		w.keepWriting(100 * time.Millisecond)
+		if w.crowd(0.25, 8*time.Second); w.fills.Load() > 0 {
+			t.Errorf("holders fetched %d pieces", w.fills.Load())
+		}
+	})
+}
+
+func TestMembersStopNamingHoldersThatLieOrAreDead(t *testing.T) {
+	inTown(t, village, func(w *town) {
+		w.spoil(0)
+		w.crowd(1, 6*time.Second)
+		for range 20 {
+			var located wire.Located
+			w.houses[w.members[0].ID].Locate(&wire.Locate{Block: w.ref().Block, ToRead: true}, &located)
+			if len(located.Advice.Holders) != pieces {
+				t.Errorf("%d holders are named", len(located.Advice.Holders))
+			}
+			for _, named := range located.Advice.Holders {
+				if h := w.houses[named.ID]; h.lies.Load() || h.dead.Load() {
+					t.Errorf("a holder is named that lies (%v) or is dead", h.lies.Load())
+				}
+			}
+		}
+	})
+}
+
+func TestHoldersSendNoPiecesThatANewRevisionLacks(t *testing.T) {
+	inTown(t, plan{cohortMbit: 20, peers: 20, size: 512 << 10, routeless: true}, func(w *town) {
+		sent := func() (pieces int64) {
+			for _, h := range w.houses {
+				pieces += h.read.Swap(0)
+			}
+			return pieces
+		}
+		w.crowd(0.5, 5*time.Second)
+		w.size = 4 << 10
+		w.write()
+		time.Sleep(townTrip)
+		before := sent()
+		w.crowd(0.005, time.Second)
+		if after := sent(); before < 10*pieces || after > 0 {
+			t.Errorf("holders sent %d pieces before the block shrank, and %d after", before, after)
+		}
+	})
+}
+
+// This is the busiest block of the lab's home. Each further copy would take an eighth of the cohort's uplinks.
+func TestABlockThatIsOftenRewrittenLeavesItsCohortAboutOnceForItsHolders(t *testing.T) {
+	slow.EvenIfShort(t)
+	inTown(t, plan{cohortMbit: 20, otherMbit: 20, peers: 53, size: proof.MaxBlockBytes, routeless: true, seed: 1}, func(w *town) {
+		w.spoil(4 * time.Second)
+		w.keepWriting(500 * time.Millisecond)
+		took := latencies(w.crowd(0.8, 20*time.Second), settled, time.Hour)
+		copies := float64(w.seeds.Load()) / wire.MaxPieces / float64(w.seq.Load())
+		if t.Logf("%.2f copies; p50 %v, p99 %v", copies, took[len(took)/2], p99(took)); copies > 1.5 || p99(took) > 700*time.Millisecond {
+			t.Fail()
+		}
+	})
+}
+
+// wantAllServed fails if any read of a crowd failed or was stale.
+func wantAllServed(t *testing.T, visits []*visit) {
+	t.Helper()
+	took := latencies(visits, 0, time.Hour)
+	if served := slices.Index(took, time.Hour); served >= 0 {
+		t.Errorf("%d of %d reads failed", len(took)-served, len(took))
+	}
+}
+
+func TestASmallNetworkServesACrowdThatItsCohortAloneCannot(t *testing.T) {
+	slow.EvenIfShort(t)
+	for _, peers := range []int{7, 10} {
+		for _, times := range []float64{1.1, 1.5} {
+			inTown(t, plan{cohortMbit: 20, peers: peers, size: 512 << 10, seed: 1}, func(w *town) {
+				wantAllServed(t, w.crowd(times, 14*time.Second))
+			})
+		}
+	}
+}
+
+// The crowd wants over four fifths of what the seven holders' lines carry.
+func TestASmallNetworkServesACrowdThatNearlyFillsItsHolders(t *testing.T) {
+	slow.Test(t)
+	inTown(t, plan{cohortMbit: 20, peers: 7, size: 512 << 10, seed: 1}, func(w *town) {
+		wantAllServed(t, w.crowd(2, 14*time.Second))
+	})
+}
+
+func TestASmallNetworkServesACrowdThatComesInBursts(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "reads-1501", `\d+ of \d+ reads failed`) {
 		return
 	}
+	inTown(t, plan{cohortMbit: 20, peers: 7, size: 512 << 10, seed: 6}, func(w *town) {
+		wantAllServed(t, w.crowd(2, 14*time.Second))
+	})
+}
+
+// Every holder lies, and the crowd is more than the cohort can serve. Members check holders at a bounded rate, so it takes them some seconds.
+func TestMembersStopNamingCachesThatLie(t *testing.T) {
+	slow.EvenIfShort(t)
 	inTown(t, plan{cohortMbit: 20, peers: 7, size: 512 << 10, seed: 1}, func(w *town) {
 		for _, peer := range w.others {
 			w.houses[peer.ID].lies.Store(true)
 		}
-		w.crowd(1.5, 2*time.Second)
-		named := 0
-		for range 50 { // the next readers come together
-			named += len(w.houses[w.members[0].ID].Query(&wire.Query{Block: w.ref().Block, TakesCaches: true}, w.member).(*wire.Head).Caches)
+		var first, later int
+		for at, named := range map[time.Duration]*int{3 * time.Second: &first, 12 * time.Second: &later} {
+			time.AfterFunc(at, func() {
+				*named = len(w.houses[w.members[0].ID].Query(&wire.Query{Block: w.ref().Block, TakesCaches: true}, w.member).(*wire.Head).Advice.Holders)
+			})
 		}
-		if named > 0 {
-			t.Errorf("caches that have lied to every reader are still named, %d times", named)
+		if w.crowd(1.5, 12*time.Second); first == 0 || later > 0 {
+			t.Errorf("%d caches that lie are named at first, and %d later", first, later)
 		}
 	})
 }

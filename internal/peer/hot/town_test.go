@@ -2,6 +2,7 @@ package hot_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"math/rand/v2"
@@ -15,8 +16,8 @@ import (
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/lab/netem"
 	"lanternpost.org/lanternpost/internal/peer/hot"
-	"lanternpost.org/lanternpost/internal/protocol/piece"
-	"lanternpost.org/lanternpost/internal/protocol/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/common/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -51,7 +52,8 @@ const (
 // A plan describes a town.
 type plan struct {
 	cohortMbit float64
-	peers      int // outside the cohort
+	otherMbit  float64 // zero for 50
+	peers      int     // outside the cohort
 	size       int
 	routeless  bool
 	seed       uint64
@@ -59,16 +61,17 @@ type plan struct {
 
 type town struct {
 	plan
-	t       *testing.T
-	net     *prooftest.Network
-	cohort  *prooftest.Cohort
-	route   *wire.Route
-	members []proof.Contact
-	others  []proof.Contact
-	houses  map[proof.Key]*house
-	random  *rand.Rand
-	calls   sync.WaitGroup
-	over    atomic.Bool
+	t        *testing.T
+	net      *prooftest.Network
+	verifier *proof.Verifier
+	cohort   *prooftest.Cohort
+	route    *wire.Route
+	members  []proof.Contact
+	others   []proof.Contact
+	houses   map[proof.Key]*house
+	random   *rand.Rand
+	calls    sync.WaitGroup
+	over     atomic.Bool
 
 	seq       atomic.Uint64
 	revisions sync.Map // of *wire.Copy, by proof.Ref
@@ -96,6 +99,7 @@ func inTown(t *testing.T, p plan, f func(*town)) {
 		w := &town{plan: p, t: t, net: prooftest.New(5, 7), houses: make(map[proof.Key]*house), random: rand.New(rand.NewPCG(p.seed, 0))}
 		time.Sleep(time.Until(w.net.Now.Std()))
 		w.cohort = w.net.Seat(proof.Prefix{})
+		w.verifier = w.net.Verifier()
 		addrs := []string{"/ip4/203.113.100.100/tcp/8640"}
 		w.route = &wire.Route{Charter: w.cohort.Charter, Addrs: slices.Repeat([][]string{addrs}, 7)}
 		w.members = w.route.Contacts()
@@ -104,7 +108,7 @@ func inTown(t *testing.T, p plan, f func(*town)) {
 		}
 		for i := range p.peers {
 			w.others = append(w.others, proof.Contact{ID: proof.Key{byte(i), byte(i >> 8), byte(p.seed)}, Addrs: addrs})
-			w.build(w.others[i].ID, 50)
+			w.build(w.others[i].ID, cmp.Or(p.otherMbit, 50))
 		}
 		w.newest.Store(w.propose())
 		f(w)
@@ -126,7 +130,7 @@ func (w *town) build(id proof.Key, mbit float64) *house {
 	h.shaper = flow.NewShaper(int64(h.speed))
 	h.queue = flow.NewUplink[func(bool)](h.shaper)
 	h.Node = hot.New(hot.Config{
-		Self: id, CohortSize: 7, Caller: h.line.WrapCaller(street{w, id}), Directory: w, Counters: new(flow.Counters), Uplink: h.uplink,
+		Self: id, CohortSize: 7, Caller: h.line.WrapCaller(street{w, id}), Directory: w, Verifier: w.verifier, Counters: new(flow.Counters), Uplink: h.uplink,
 		Load: func(ref proof.Ref) (*proof.Proposal, []byte, error) {
 			if c, ok := w.revisions.Load(ref); ok && h.isAMember {
 				return &c.(*wire.Copy).Proof.Proposal, c.(*wire.Copy).Bytes, nil
@@ -187,11 +191,11 @@ func (h *house) release() {
 // serve does what a peer's transport does around its handler.
 func (w *town) serve(h *house, from proof.Key, request wire.Message) wire.Message {
 	if g, ok := request.(*wire.Guess); ok {
-		u, p := h.uplink(), &w.newest.Load().Proof.Proposal
-		if !h.isAMember || p.Size <= g.Above || g.Index >= piece.Count(p.Size) || u.Time(u.Waiting) > 100*time.Millisecond || h.Crowded(g.Block, g.Revision) {
+		aimed := w.aim(h, g)
+		if aimed == nil {
 			return &wire.Failure{Reason: wire.ErrMissing}
 		}
-		request = &wire.FetchPiece{Ref: p.Ref(), Index: g.Index}
+		request = aimed
 	}
 	if r, ok := request.(*wire.FetchPiece); ok {
 		if come := make(chan struct{}); h.Await(r, func() { close(come) }) {
@@ -199,7 +203,7 @@ func (w *town) serve(h *house, from proof.Key, request wire.Message) wire.Messag
 		}
 	}
 	priority, expected := flow.ExpectedReply(request)
-	if expected >= wire.PieceBytes && h.NamesCaches(request) {
+	if expected >= wire.PieceBytes && h.Withholds(request) {
 		expected = 0
 	}
 	if expected > 0 && !h.awaitTurn(from, priority, expected) {
@@ -213,6 +217,19 @@ func (w *town) serve(h *house, from proof.Key, request wire.Message) wire.Messag
 		h.shaper.Spend(time.Now(), length)
 	}
 	return reply
+}
+
+func (w *town) aim(h *house, g *wire.Guess) *wire.FetchPiece {
+	if u := h.uplink(); u.Time(u.Waiting) > 100*time.Millisecond {
+		return nil
+	} else if !h.isAMember {
+		return h.Aim(g)
+	}
+	p := &w.newest.Load().Proof.Proposal
+	if p.Size <= g.Above || g.Index >= piece.Count(p.Size) || h.Declines(g) {
+		return nil
+	}
+	return &wire.FetchPiece{Ref: p.Ref(), Index: g.Index}
 }
 
 func (w *town) handle(h *house, from proof.Key, request wire.Message) wire.Message {
@@ -236,11 +253,14 @@ func (w *town) handle(h *house, from proof.Key, request wire.Message) wire.Messa
 		}
 		return reply
 	case *wire.Locate:
+		located := &wire.Located{Hints: w.members, Term: w.route.Charter.Term}
 		if h.isAMember {
-			return &wire.Located{Route: w.route}
+			located = &wire.Located{Route: w.route}
 		}
+		h.Locate(r, located)
+		return located
 	}
-	return &wire.Located{Hints: w.members, Term: w.route.Charter.Term}
+	return wire.Fail(wire.ErrUnsupported)
 }
 
 func (w *town) count(h *house, r *wire.FetchPiece) {
@@ -285,7 +305,9 @@ func (s street) Go(to proof.Contact, request wire.Message, timeout time.Duration
 	var once sync.Once
 	timer := time.AfterFunc(timeout, func() { once.Do(func() { done(nil, rpc.ErrUnreachable) }) })
 	s.calls.Go(func() {
-		time.Sleep(townTrip / 2)
+		if time.Sleep(townTrip / 2); rpc.Is[*wire.Guess](request) {
+			time.Sleep(time.Microsecond) // readers send their queries first, and goroutines would not keep that order
+		}
 		h := s.houses[to.ID]
 		if h == nil || h.dead.Load() {
 			return
@@ -317,6 +339,11 @@ func (w *town) write() (held time.Duration) {
 	}
 	time.Sleep(held + townTrip)
 	w.newest.Store(c)
+	for _, member := range w.members {
+		if h := w.houses[member.ID]; !h.dead.Load() {
+			h.Published(&c.Proof.Proposal)
+		}
+	}
 	return held
 }
 
@@ -405,7 +432,7 @@ func TestTown(t *testing.T) {
 		t.Skip("a measurement: see -times")
 	}
 	const deathsAt, endAt = 4 * time.Second, 7 * time.Second
-	inTown(t, plan{*cohortMbit, *peers, *blockKiB << 10, *routeless, *seed}, func(w *town) {
+	inTown(t, plan{*cohortMbit, 0, *peers, *blockKiB << 10, *routeless, *seed}, func(w *town) {
 		w.spoil(deathsAt + time.Second) // the first reader takes a second to learn the town
 		w.keepWriting(*rewrite)
 		visits := w.crowd(*times, endAt)

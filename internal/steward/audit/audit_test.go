@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/protocol/cohort"
+	"lanternpost.org/lanternpost/internal/protocol/peer/cohort"
 	"lanternpost.org/lanternpost/internal/steward/audit"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
@@ -114,7 +114,7 @@ func TestOnlyAPeerThatContradictsItselfIsGuilty(t *testing.T) {
 		{name: "has not heard of its seat", accused: replies(missing, new(wire.NotOpen))},
 		{name: "is heard but cannot be reached", accused: func(wire.Message) (wire.Message, time.Duration) { return nil, never }},
 		{name: "is so flooded that only the cheapest answers get out", accused: slow(never)},
-		{name: "is so flooded that it sends readers to caches", accused: replies(new(wire.Cache), ack)},
+		{name: "is so flooded that it leaves readers to holders", accused: replies(wire.Fail(wire.ErrBusy), ack)},
 		{name: "obeys an order to prune", accused: replies(missing, &wire.Ack{Pruned: true})},
 		{name: "learns of an order to prune at the last moment", accused: changes(3, &wire.Ack{Pruned: true})},
 		{name: "loses its seat at the last moment", accused: changes(3, new(wire.NotOpen))},

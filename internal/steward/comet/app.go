@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,8 +50,9 @@ type application struct {
 	*Engine
 	at       position
 	data     *disk
-	logBytes int         // since the last checkpoint was due
-	replayed atomic.Bool // the blocks that come now are new to this disk
+	logBytes int            // since the last checkpoint was due
+	replayed atomic.Bool    // the blocks that come now are new to this disk
+	saves    sync.WaitGroup // of checkpoints
 
 	// pooled is, for each author, the least After that the mempool still takes. It belongs to CheckTx.
 	pooled map[proof.Key]int64
@@ -138,6 +140,7 @@ func (a *application) ProcessProposal(_ context.Context, r *abci.RequestProcessP
 }
 
 func (a *application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	defer a.noteSlowBlock(r.Height, time.Now())
 	if a.Found != nil {
 		if err := a.Found(); err != nil {
 			return nil, a.data.check(fmt.Errorf("record that the ledger has begun: %w", err))
@@ -187,6 +190,15 @@ func (a *application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBl
 	return reply, nil
 }
 
+// slowBlock is long enough for peers to notice, since no heartbeat is answered during a block.
+const slowBlock = 250 * time.Millisecond
+
+func (a *application) noteSlowBlock(height int64, began time.Time) {
+	if took := time.Since(began); took > slowBlock {
+		a.Log.Info("a block was slow to apply", "block", height, "took", took)
+	}
+}
+
 // applyHeld hands the machine the held transactions.
 func (a *application) applyHeld(at proof.Time) Outcome {
 	block := Block{Time: at}
@@ -207,22 +219,27 @@ func (a *application) applyHeld(at proof.Time) Outcome {
 
 // Commit lets CometBFT prune the blocks that neither checkpoint needs.
 func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	return &abci.ResponseCommit{RetainHeight: a.data.retain}, nil
+	return &abci.ResponseCommit{RetainHeight: a.data.retain.Load()}, nil
 }
 
-// checkpoint saves the state as it is before the block now being finalized.
+// checkpoint saves the state as it is before the block now being finalized. It does not wait for the disk:
+// the blocks since the checkpoint before are kept until this one is durable, so a crash loses nothing.
 func (a *application) checkpoint() error {
 	cp := &checkpoint{position: a.at}
 	if ok, err := a.data.describe(cp); !ok {
 		return err
 	}
-	cp.Snapshot = a.machine.Snapshot()
-	if err := a.checkpoints.save(cp); err != nil {
-		return err
-	}
-	if kept := a.checkpoints.list(); len(kept) > 1 {
-		a.data.retain = kept[len(kept)-1].Height
-	}
+	a.saves.Wait()
+	snapshot := a.machine.Snapshot()
+	a.saves.Go(func() {
+		a.saving.Lock()
+		defer a.saving.Unlock()
+		if err := a.checkpoints.save(cp, snapshot()...); err != nil {
+			a.data.fail(fmt.Errorf("%w: checkpoint at block %d: %w", errHalted, cp.Height, err))
+		} else if kept := a.checkpoints.list(); len(kept) > 1 {
+			a.data.retain.Store(kept[len(kept)-1].Height)
+		}
+	})
 	return nil
 }
 

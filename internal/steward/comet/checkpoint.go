@@ -3,12 +3,14 @@ package comet
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"math"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +18,7 @@ import (
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/proof"
 )
 
 const checkpointVersion = 2
@@ -100,10 +103,21 @@ func (dir checkpoints) newest(log *slog.Logger) (*checkpoint, error) {
 	return cp, nil
 }
 
-func (dir checkpoints) save(cp *checkpoint) error { return dir.write(cp.Height, codec.Encode(cp)) }
+// save writes cp, with the given pieces after its Snapshot. They are not joined, since they may come to gigabytes.
+func (dir checkpoints) save(cp *checkpoint, more ...[]byte) error {
+	bare, snapshot := *cp, slices.Insert(more, 0, cp.Snapshot)
+	bare.Snapshot = nil
+	var length uint64
+	for _, piece := range snapshot {
+		length += uint64(len(piece))
+	}
+	header := codec.Encode(&bare)
+	header = binary.AppendUvarint(header[:len(header)-1], length) // in place of the empty Snapshot's
+	return dir.write(cp.Height, slices.Insert(snapshot, 0, header)...)
+}
 
 // write adds a checkpoint durably, then drops all but the newest two.
-func (dir checkpoints) write(height int64, file []byte) error {
+func (dir checkpoints) write(height int64, pieces ...[]byte) error {
 	if err := os.MkdirAll(string(dir), 0o700); err != nil {
 		return err
 	}
@@ -111,11 +125,12 @@ func (dir checkpoints) write(height int64, file []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(file)
+	sum := sha256.New()
+	_, err = new(net.Buffers(pieces)).WriteTo(io.MultiWriter(f, sum))
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(f.Name())) // the disk may be full
 	}
-	if err := os.Rename(f.Name(), dir.path(wire.Checkpoint{Height: height, Hash: sha256.Sum256(file)})); err != nil {
+	if err := os.Rename(f.Name(), dir.path(wire.Checkpoint{Height: height, Hash: proof.Hash(sum.Sum(nil))})); err != nil {
 		return err
 	}
 	if err := durable.SyncDir(string(dir)); err != nil {

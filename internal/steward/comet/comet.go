@@ -34,7 +34,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/internal/base/recent"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -45,8 +45,9 @@ type Machine interface {
 	// Apply carries out a block. After a restart it sees again, in order,
 	// the blocks since the snapshot that it was given.
 	Apply(Block) Outcome
-	// Snapshot returns the state, in the same bytes at every steward.
-	Snapshot() []byte
+	// Snapshot fixes the state as it is now. The function that it returns gives that state in pieces,
+	// which are the same bytes at every steward. It is called once, while later blocks are applied.
+	Snapshot() func() [][]byte
 	// Restore replaces the state. An empty snapshot is the state at genesis.
 	Restore(snapshot []byte) error
 	// Contradicts reports whether the snapshot of a later block is from another history.
@@ -58,6 +59,8 @@ type Machine interface {
 	// AwaitWitnesses gives those who could show that time to do so. It is called
 	// before voting when most stewards have just started, perhaps all from backups.
 	AwaitWitnesses(context.Context)
+	// Attested reports whether so many of those have been heard that the silence of the rest hides nothing.
+	Attested() bool
 }
 
 // A Block is transactions in their agreed order. There may be none, and a lying steward's may be junk.
@@ -103,6 +106,10 @@ type Config struct {
 	// of them is only cut off, the ledger can fork. See journal/one-history.md.
 	Without []proof.Key
 
+	// WithoutPeers lets the ledger go on after a cold start at which under half of the peers are heard, or there are none. It is off
+	// because stewards who have all come back from backups would then begin a second history. See journal/one-history.md.
+	WithoutPeers bool
+
 	// CheckpointBytes, if not zero, overrides how much log there is between
 	// checkpoints. It must be the same at every steward.
 	// It lets a test reach checkpoints soon, a gain that was not measured. Only tests set it. See journal/ledger.md, which covers
@@ -116,6 +123,7 @@ type Engine struct {
 	machine     Machine
 	disks       mounts.Points // on the way to Dir
 	checkpoints checkpoints
+	saving      sync.Mutex // held while a checkpoint is written
 	outbox      outbox
 	clock       runningClock
 	book        atomic.Pointer[book] // after the last block applied
@@ -128,7 +136,8 @@ type Engine struct {
 	forgot       atomic.Int64 // as abstainsUpTo, but it stays if the steward goes on in that block
 	shown        atomic.Int64 // the highest block whose commit it was shown before it voted
 
-	skipped atomic.Pointer[round] // of the last forgotten or unlogged vote that it has gone on from
+	skipped   atomic.Pointer[round]     // of the last forgotten or unlogged vote that it has gone on from
+	following atomic.Pointer[following] // see follow.go
 
 	// These are for the wait at a start; see wait.go.
 	folder     fs.FileInfo  // Dir, when the data was last opened; it belongs to Run
@@ -261,6 +270,7 @@ func (e *Engine) runOnce(parent context.Context) (err error) {
 	}
 	defer d.close()
 	e.noteFolder()
+	defer app.saves.Wait()
 	e.attach(d, nil)
 	defer e.attach(nil, nil)
 
@@ -277,13 +287,14 @@ func (e *Engine) runOnce(parent context.Context) (err error) {
 		return err
 	}
 	// Only now does the machine hold all of this steward's history, which a checkpoint must not contradict.
-	if err := e.fetchCheckpoint(link, reports, e.Height()); err != nil {
+	if err = e.fetchCheckpoint(link, reports, e.Height()); err == nil && cold {
+		e.machine.AwaitWitnesses(ctx)
+		err = e.awaitPeers(link)
+	}
+	if err != nil {
 		return errors.Join(err, node.EventBus().Stop(), node.ProxyApp().Stop()) // the parts that run before the node is started
 	}
 	app.replayed.Store(true)
-	if cold {
-		e.machine.AwaitWitnesses(ctx)
-	}
 	e.behind() // before it can pass for one that votes
 	d.syncing.Store(node.ConsensusReactor().WaitSync())
 	if err := node.Start(); err != nil {

@@ -40,6 +40,7 @@ func foundAt(t *testing.T, host string) *quartet {
 }
 
 func TestStewardsTryEveryAddressOfAName(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	if q := foundAt(t, " two.invalid"); q.sync(0, 30*time.Second) != nil { // an earlier program let that space into a genesis
 		t.Errorf("no block is agreed:%v", q)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -28,7 +29,7 @@ type disk struct {
 	dir    string
 	dbs    map[string]dbm.DB
 	signer *privval.FilePV
-	retain int64 // blocks below this height may be pruned
+	retain atomic.Int64 // blocks below this height may be pruned
 
 	lostLock bool // it may have had a lock on the block of its last vote, and CometBFT would not know
 }
@@ -134,7 +135,9 @@ func blameDisk(err *error) {
 func setAside(c Config) error {
 	aside := filepath.Join(c.Dir, "damaged")
 	for n := 2; ; n++ {
-		if err := os.Rename(filepath.Join(c.Dir, config.DefaultDataDir), aside); !errors.Is(err, fs.ErrExist) {
+		if _, err := os.Lstat(aside); errors.Is(err, fs.ErrNotExist) {
+			return os.Rename(filepath.Join(c.Dir, config.DefaultDataDir), aside)
+		} else if err != nil {
 			return err
 		}
 		aside = filepath.Join(c.Dir, fmt.Sprint("damaged.", n))

@@ -11,7 +11,7 @@ import (
 
 // CometBFT checks fetched blocks on a goroutine that panics if the block is dropped meanwhile, as when its sender hangs up
 // or is too slow. No pause can rule that out. So the steward runs CometBFT's two private loops on goroutines of its own,
-// where a panic ends only that run of consensus. A version of CometBFT that renames them does not link.
+// where a panic ends only that run of consensus. Their arguments link unchecked, so private_test.go pins them.
 
 //go:linkname checkBlocks github.com/cometbft/cometbft/blocksync.(*Reactor).poolRoutine
 func checkBlocks(r *blocksync.Reactor, stateSynced bool)

@@ -18,6 +18,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -36,11 +37,12 @@ func (m *scale) Apply(b Block) Outcome {
 	return Outcome{Errs: make([]error, len(b.Txs))}
 }
 
-func (*scale) Snapshot() []byte               { return nil }
+func (*scale) Snapshot() func() [][]byte      { return func() [][]byte { return nil } }
 func (*scale) Restore([]byte) error           { return nil }
 func (*scale) Contradicts([]byte) bool        { return false }
 func (*scale) Behind() bool                   { return false }
 func (*scale) AwaitWitnesses(context.Context) {}
+func (*scale) Attested() bool                 { return true }
 
 // A switchboard carries one engine's questions to the others. Consensus has real connections.
 type switchboard struct {
@@ -72,6 +74,7 @@ func junk(net *prooftest.Network, author proof.Secret, after int64, bytes int) [
 var floodFor = flag.Duration("flood", 0, "how long at least one steward floods the others")
 
 func TestOneStewardCannotCrowdOutTheOthers(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	net, pool := prooftest.New(3, 4), new(ports.Pool)
 	defer pool.Release()

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/state"
 
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 )
 
@@ -154,7 +156,7 @@ func (e *Engine) watchDisks(ctx context.Context, fail func(error)) {
 
 // DiskFull reports whether err comes of a full disk. CometBFT passes most errors on as text.
 func DiskFull(err error) bool {
-	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))
+	return err != nil && slices.ContainsFunc(system.FullErrors, func(full error) bool { return strings.Contains(err.Error(), full.Error()) })
 }
 
 const (

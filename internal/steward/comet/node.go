@@ -22,6 +22,7 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
 
+	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -47,7 +48,7 @@ type running struct {
 // The node calls fail if consensus halts later.
 func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail func(error)) (_ *running, err error) {
 	defer blameDisk(&err)
-	settings, signer := e.settings(), &signer{FilePV: d.signer, engine: e, fail: d.fail}
+	settings, signer := e.settings(), &signer{FilePV: d.signer, engine: e, fail: d.fail, syncDir: durable.SyncDir}
 	var n *node.Node
 	log := logger{e.Log, fail, func() { e.screenProposal(signer.rounds) }, func() {
 		e.setPatience(settings.Consensus, e.mayHear(n, signer.rounds.Validators.GetProposer()))
@@ -150,6 +151,9 @@ func (e *Engine) mayHear(n *node.Node, proposer *types.Validator) bool {
 // roundBegins is what CometBFT logs, under its lock, once it knows a round's proposer and before it sets the round's first timer.
 const roundBegins = "entering propose step"
 
+// consensusFailed begins what CometBFT logs when it halts.
+const consensusFailed = "CONSENSUS FAILURE"
+
 // genesisDoc derives CometBFT's genesis from ours.
 func genesisDoc(g *proof.Genesis) *types.GenesisDoc {
 	params := types.DefaultConsensusParams()
@@ -210,7 +214,7 @@ func (l logger) Info(msg string, _ ...any) {
 }
 
 func (l logger) Error(msg string, kv ...any) {
-	if strings.HasPrefix(msg, "CONSENSUS FAILURE") || slices.ContainsFunc(kv, isLogFailure) {
+	if strings.HasPrefix(msg, consensusFailed) || slices.ContainsFunc(kv, isLogFailure) {
 		l.fail(fmt.Errorf("%w: %v", errHalted, kv))
 	}
 	l.log.Debug(msg, kv...)

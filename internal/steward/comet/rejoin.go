@@ -15,7 +15,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -224,12 +224,12 @@ func (e *Engine) noteCommits(reports []report) (shown int64) {
 // restrain keeps a signer from every block on which it may have voted in ways that it has forgotten.
 func (e *Engine) restrain(last *privval.FilePVLastSignState, lostLock, forgetful bool, reports []report) {
 	var resumed, upTo int64 // the block, if any, in which it goes on from its last vote, and the last that it sits out
-	if e.mayResume(reports) {
+	if leaders := e.leadersAmong(reports); e.mayResume(reports) || leaders != nil && e.beginFollowing(e.stuckAt, leaders) {
 		if resumed = e.stuckAt; resumed > e.shown.Load() {
 			e.goWithout(reports)
 		}
 	}
-	if lostLock && last.Height != resumed {
+	if last.Height != resumed && (lostLock || e.mayHaveFollowedIn(last.Height)) {
 		upTo = last.Height
 	}
 	shown := e.shown.Load() // whoever showed it may not have answered again
@@ -284,7 +284,7 @@ func (e *Engine) endRound(last *privval.FilePVLastSignState, reports []report) {
 // sitsOut reports whether this steward does not vote on the block now being decided, having forgotten its part in it.
 func (e *Engine) sitsOut() bool { return e.abstainsUpTo.Load() > e.Height() }
 
-// mayResume reports whether a steward could vote again on a block that is stuck for want of it, though it may
+// mayResume reports whether a steward could vote freely again on a block that is stuck for want of it, though it may
 // have lost a lock. A liar could hide that the block was decided with that lock, and one honest steward alone need know better.
 // So all must answer, and all who remember their votes must have the same lock. Then either nothing can have been decided,
 // or they keep any other block from a quorum without us.
@@ -428,7 +428,7 @@ func (e *Engine) watchForLag(l rpc.Link, d *disk, node *running) error {
 			e.stuckAt = before + 1
 			return errNeeded
 		}
-		if e.abstainsUpTo.Load() == before+1 {
+		if e.abstainsUpTo.Load() == before+1 || e.leadersAt(before+1) != nil && len(e.missing(reports)) > 0 {
 			e.standing.wait(wire.WaitForgetful, e.missing(reports))
 			e.Log.Warn("no block is being agreed, and this steward "+council.Explain(e.Waiting()), "block", before)
 		} else if waiting {
@@ -478,6 +478,8 @@ func (e *Engine) fetchCheckpoint(l rpc.Link, reports []report, height int64) err
 		}
 		if err == nil {
 			e.Log.Info("fetched a checkpoint", "block", best.Height, "bytes", best.Bytes, "from", source.ID.Short())
+			e.saving.Lock()
+			defer e.saving.Unlock()
 			return cmp.Or(e.checkpoints.write(best.Height, file), errLeftBehind)
 		}
 		e.Log.Warn("fetch a checkpoint", "from", source.ID.Short(), "err", err)

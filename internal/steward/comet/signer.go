@@ -26,10 +26,11 @@ import (
 // A signer signs this steward's votes and proposals.
 type signer struct {
 	*privval.FilePV
-	engine *Engine
-	fail   func(error)      // ends the run
-	rounds *consensus.State // read without its lock, which CometBFT holds whenever it has something signed
-	mu     sync.Mutex       // for the record of the last signature
+	engine  *Engine
+	fail    func(error) // ends the run
+	syncDir func(string) error
+	rounds  *consensus.State // read without its lock, which CometBFT holds whenever it has something signed
+	mu      sync.Mutex       // for the record of the last signature
 }
 
 // errDecided refuses a signature that nobody needs: an epoch exists that the
@@ -62,11 +63,18 @@ func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) error {
 			return err
 		}
 	}
-	return s.FilePV.SignProposal(chain, p)
+	return s.durably(s.FilePV.SignProposal(chain, p))
 }
 
-// SignVote puts the running time in place of the wall time in the votes from which block times are made.
 func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
+	if v.Type == cmtproto.PrevoteType && s.engine.leadersAt(v.Height) != nil {
+		return errFollows
+	}
+	return s.signVote(chain, v)
+}
+
+// signVote puts the running time in place of the wall time in the votes from which block times are made.
+func (s *signer) signVote(chain string, v *cmtproto.Vote) error {
 	if err := s.refusal(); err != nil {
 		return err
 	}
@@ -82,7 +90,20 @@ func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
 			return err
 		}
 	}
-	return s.FilePV.SignVote(chain, v)
+	return s.durably(s.FilePV.SignVote(chain, v))
+}
+
+// durably passes on the outcome of a signing, once its record will outlast a power cut.
+// CometBFT syncs the record's bytes and renames it into place, but does not sync the folder.
+func (s *signer) durably(refusal error) error {
+	if refusal != nil {
+		return refusal
+	}
+	err := s.syncDir(s.engine.Dir)
+	if err != nil {
+		s.fail(fmt.Errorf("%w: record a signature: %w", errHalted, err))
+	}
+	return err
 }
 
 // mayFollowLock reports whether a steward that signs at a step can have a lock on that block.
@@ -192,6 +213,9 @@ func skipPast(last *privval.FilePVLastSignState, vote *types.Vote) {
 // CometBFT would not get that far by itself: it waits for one more prevote to arrive, and its own is refused.
 func (e *Engine) blankVote(kind cmtproto.SignedMsgType, vote *types.Vote) *types.Vote {
 	blank := &types.Vote{Type: kind, Height: vote.Height, Round: vote.Round, Timestamp: vote.Timestamp, ValidatorAddress: vote.ValidatorAddress}
+	if kind == cmtproto.PrevoteType && e.leadersAt(vote.Height) != nil {
+		blank.BlockID = e.withheld()
+	}
 	blank.Signature, _ = privateKey(e.Identity).Sign(types.VoteSignBytes(chainID(e.Verifier.Genesis()), blank.ToProto())) // that cannot fail
 	return blank
 }
@@ -205,19 +229,23 @@ func (n *running) endStuckRounds(ctx context.Context, fail func(error)) {
 		}
 	}()
 	e := n.engine
-	for blank := new(types.Vote); sleep(ctx, 4*e.proposeTimeout()); {
+	pause := func() time.Duration {
+		if e.leadersAt(e.Height()+1) != nil { // every round waits for it
+			return e.proposeTimeout()
+		}
+		return 4 * e.proposeTimeout()
+	}
+	for blank := new(types.Vote); sleep(ctx, pause()); {
 		rs := n.rounds.GetRoundState()
+		n.follow(rs)
 		n.repeatPrevote(rs)
 		n.fillSkippedRound(rs)
 		switch {
 		case rs.Step != cstypes.RoundStepPrevote || !rs.Votes.Prevotes(rs.Round).HasTwoThirdsAny():
 		case blank.Height != rs.Height || blank.Round != rs.Round: // its own prevote may be about to arrive
 			blank = &types.Vote{Type: cmtproto.PrecommitType, Height: rs.Height, Round: rs.Round, Timestamp: time.Now().Round(0).UTC(), ValidatorAddress: n.signer.GetAddress()}
-		default:
-			if signed := blank.ToProto(); rs.Validators.HasAddress(blank.ValidatorAddress) && n.signer.SignVote(chainID(e.Verifier.Genesis()), signed) == nil {
-				blank.Timestamp, blank.Signature = signed.Timestamp, signed.Signature
-				n.cast(blank)
-			}
+		case rs.Validators.HasAddress(blank.ValidatorAddress):
+			n.signAndCast(blank)
 		}
 	}
 }
@@ -255,6 +283,14 @@ func (n *running) fillSkippedRound(rs *cstypes.RoundState) {
 		if votes.GetByAddress(own) == nil {
 			n.cast(e.blankVote(cmtproto.SignedMsgType(votes.Type()), &types.Vote{Height: rs.Height, Round: rs.Round, Timestamp: time.Now().Round(0).UTC(), ValidatorAddress: own}))
 		}
+	}
+}
+
+// signAndCast casts a vote that is no precommit for a block, unless the signer refuses it.
+func (n *running) signAndCast(vote *types.Vote) {
+	if signed := vote.ToProto(); n.signer.signVote(chainID(n.engine.Verifier.Genesis()), signed) == nil {
+		vote.Timestamp, vote.Signature = signed.Timestamp, signed.Signature
+		n.cast(vote)
 	}
 }
 

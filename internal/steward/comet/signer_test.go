@@ -1,9 +1,47 @@
 package comet
 
 import (
+	"errors"
+	"log/slog"
+	"syscall"
 	"testing"
 	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"lanternpost.org/lanternpost/proof/prooftest"
 )
+
+func TestNothingIsSignedUnlessTheFolderOfItsRecordIsSynced(t *testing.T) {
+	net := prooftest.New(3, 4)
+	m := new(mortal)
+	m.engine = New(Config{Dir: t.TempDir(), Identity: net.Stewards[0], Verifier: net.Verifier(), Log: slog.New(slog.DiscardHandler)}, m)
+	record, err := loadSigner(m.engine.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var block, synced int64
+	var diskErr, halted error
+	s := &signer{FilePV: record, engine: m.engine, fail: func(err error) { halted = err }, syncDir: func(dir string) error {
+		synced, _ = LastVoted(dir, net.Stewards[0].Key())
+		return diskErr
+	}}
+	for _, diskErr = range []error{nil, syscall.EIO} {
+		for what, sign := range map[string]func() error{
+			"proposal": func() error {
+				return s.SignProposal(chainID(net.Genesis), &cmtproto.Proposal{Type: cmtproto.ProposalType, Height: block})
+			},
+			"vote": func() error {
+				return s.SignVote(chainID(net.Genesis), &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: block})
+			},
+		} {
+			block, halted = block+1, nil
+			if err := sign(); !errors.Is(err, diskErr) || !errors.Is(halted, diskErr) || synced != block {
+				t.Errorf("with %v from the disk, a %s on block %d gives %v, halts with %v, and syncs the record of block %d", diskErr, what, block, err, halted, synced)
+			}
+		}
+	}
+}
 
 func TestRunningTimeIgnoresTheWallClockAndStaysNearTheBlocks(t *testing.T) {
 	start := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cometbft/cometbft/privval"
 
-	"lanternpost.org/lanternpost/internal/protocol/council"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -173,6 +173,31 @@ func (e *Engine) goWithout(reports []report) {
 // it finds short begins its wait again, and goes on only when it has been shown more of the ledger.
 
 var errShort = errors.New("an epoch shows that the ledger goes on beyond what this steward was shown")
+
+// awaitPeers takes no silence for a sign that this ledger is the newest. It returns once the peers have borne that out, or an honest
+// steward is voting, which has been through this wait itself. It returns errShort if an epoch shows the opposite.
+// A steward that has no ledger is founding one, or else gets it from others.
+func (e *Engine) awaitPeers(l rpc.Link) error {
+	defer e.standing.wait(wire.NoWait, nil)
+	for warnAt := l.Now(); e.untested.Load() && e.Height() > 0 && !e.machine.Attested(); {
+		if e.behind(); e.foundShort.Load() {
+			return errShort
+		} else if e.WithoutPeers {
+			e.Log.Warn("going on without the word of half of the peers, as --without-peers says. Leave the flag out of the next start")
+			return nil
+		} else if reports, _ := e.poll(l, false); !e.isCold(reports) {
+			return nil
+		}
+		if e.standing.wait(wire.WaitForPeers, nil); !l.Now().Before(warnAt) {
+			warnAt = l.Now().Add(warnEvery)
+			e.Log.Warn("this steward " + council.Explain(e.Waiting()))
+		}
+		if err := rpc.Sleep(l, e.proposeTimeout()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // behind is Machine.Behind, and notes what that says of a cold start. The blocks on disk must have been replayed.
 func (e *Engine) behind() bool {

@@ -3,8 +3,9 @@ package floors
 import (
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
+
+	"lanternpost.org/lanternpost/internal/base/system"
 )
 
 // DefaultPatience is how long floors wait for another process to unlock their file. It is as long as a call may go without progress.
@@ -26,7 +27,7 @@ func (l *log) acquire() error {
 			return ErrLocked
 		}
 	}
-	if err := flock(l.file.Fd(), syscall.LOCK_EX|syscall.LOCK_NB); err != syscall.EWOULDBLOCK {
+	if err := system.TryLock(l.file.Fd()); err != system.ErrHeld {
 		return err
 	}
 	file, err := l.file.SyscallConn() // which keeps the descriptor from being reused, though the file is closed
@@ -38,9 +39,9 @@ func (l *log) acquire() error {
 		defer close(ended)
 		_ = file.Control(func(fd uintptr) {
 			select {
-			case locked <- flock(fd, syscall.LOCK_EX):
+			case locked <- system.Lock(fd):
 			case <-gaveUp:
-				_ = flock(fd, syscall.LOCK_UN)
+				_ = system.Unlock(fd)
 			}
 		})
 	}()
@@ -51,13 +52,5 @@ func (l *log) acquire() error {
 		close(gaveUp)
 		l.abandoned = ended
 		return fmt.Errorf("%w: waited for %v", ErrLocked, l.patience)
-	}
-}
-
-func flock(fd uintptr, how int) error {
-	for {
-		if err := syscall.Flock(int(fd), how); err != syscall.EINTR {
-			return err
-		}
 	}
 }

@@ -10,10 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -137,7 +137,7 @@ func (l *log) isNamed() (bool, error) {
 	return err == nil && os.SameFile(named, l.info), err
 }
 
-func (l *log) unlock() { syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN) }
+func (l *log) unlock() { _ = system.Unlock(l.file.Fd()) }
 
 // readHeader goes to the start of the tail.
 func (l *log) readHeader() error {

@@ -14,6 +14,9 @@
 //	has-floors      there once the floors are, so that their loss is noticed
 //	grants/         permission to write to other owners' collections
 //	visitor         names a key that was made here, until its collection is seen to be registered
+//	collection      the one that its key has taken over, by a recovery key
+//	recovery.key    until its owner has moved that offline
+//	s3.json         the keys that requests to lanternpost-s3 are signed with
 //	gateway.token   what a PUT through the gateway must present
 //
 // And a peer's:
@@ -25,6 +28,8 @@
 //	findings        what the peer has to report (package findings)
 //	limits.json     how much disk and bandwidth its owner allows it
 //	reach.json      where it listens, and how else its owner wants it reached
+//	*.json.copy     those two again, with checksums
+//	invitation.kept there until the peer has been admitted
 //	store.former    when earlier stores went missing, until a leave has shown that nothing went with them
 //	leaving         there while the peer is leaving, so that a restart does not cancel that
 //	left            there once the peer has handed its data over
@@ -43,8 +48,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/base/durable"
@@ -196,26 +199,6 @@ func keyFile(s proof.Secret) []byte {
 	return fmt.Appendf(nil, "%s %x %v\n", keyLabel, s.Seed(), s.Key())
 }
 
-// KeyHeadBytes is how much of the start of a file HoldsKey needs.
-const KeyHeadBytes = 256
-
-var keyHead = regexp.MustCompile(`^\W*` + keyLabel + `\s+[0-9a-fA-F]{64}`)
-
-// HoldsKey reports whether a file that begins with head is a home's secret key, under whatever name.
-func HoldsKey(head []byte) bool { return keyHead.Match(pasted.File(head)) }
-
-// SecretIn says which of a home's secrets a file is, if any. It knows a key by the bytes with which it begins,
-// and so under any name. It knows a token only by its name, since that looks like any other text, so give the path of a link and of its target.
-func SecretIn(head []byte, paths ...string) string {
-	switch {
-	case slices.ContainsFunc(paths, func(path string) bool { return filepath.Base(path) == TokenPath("") }):
-		return "a gateway's secret token"
-	case HoldsKey(head[:min(len(head), KeyHeadBytes)]):
-		return "a secret key"
-	}
-	return ""
-}
-
 func parseKeyFile(file []byte) (proof.Secret, error) {
 	fields := strings.Fields(string(pasted.File(file)))
 	if len(fields) != 3 || fields[0] != keyLabel {
@@ -286,7 +269,7 @@ func SetGenesis(dir string, g *proof.Genesis) error {
 // GatewayToken returns the token of a home, making one if it has none.
 func GatewayToken(dir string) (string, error) {
 	path := TokenPath(dir)
-	file, err := readOrCreate(path, func() []byte { return []byte(rand.Text() + "\n") })
+	file, err := readOrCreate(path, func() []byte { return []byte(tokenLabel + rand.Text() + "\n") })
 	if err != nil {
 		return "", err
 	}
@@ -310,9 +293,11 @@ func Grant(dir string, collection proof.Key) (*proof.Grant, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	g := new(proof.Grant)
-	writer, signature, _ := strings.Cut(strings.TrimSpace(string(file)), " ")
-	if err := errors.Join(g.Writer.UnmarshalText([]byte(writer)), g.Signature.UnmarshalText([]byte(signature))); err != nil {
+	var key proof.Key
+	writer, text, _ := strings.Cut(strings.TrimSpace(string(file)), " ")
+	unread := key.UnmarshalText([]byte(writer))
+	g, err := ParseGrant(key, text)
+	if err = errors.Join(unread, err); err != nil {
 		return nil, damaged(path, err, "delete it and ask the owner for the grant again")
 	}
 	return g, nil
@@ -320,7 +305,7 @@ func Grant(dir string, collection proof.Key) (*proof.Grant, error) {
 
 // SetGrant keeps a permission to write to a collection.
 func SetGrant(dir string, collection proof.Key, g *proof.Grant) error {
-	return durable.WriteFile(grantPath(dir, collection), fmt.Appendf(nil, "%v %x\n", g.Writer, g.Signature[:]), 0o600)
+	return durable.WriteFile(grantPath(dir, collection), fmt.Appendf(nil, "%v %s\n", g.Writer, GrantText(g)), 0o600)
 }
 
 // readOrCreate returns a private file, the same one to every process that asks.

@@ -41,7 +41,7 @@ func (s *Store) setHead(block proof.BlockID, h *head) {
 	if key := headSpace.key(block[:]); h.newest.IsZero() && h.pendings == 0 {
 		s.index.Delete(key)
 		s.forgive(h.collection, block, proof.Revision{})
-		s.forgetName(h.collection, block)
+		s.released.Store(true)
 		h = noHead
 	} else {
 		s.index.Put(key, s.encode(h))
@@ -127,6 +127,7 @@ func (s *Store) setRevision(h *head, ref proof.Ref, old, next row) {
 	s.setItem(ref, old, next)
 	if !next.exists() {
 		s.setCertificate(ref, seglog.Extent{})
+		s.forgetOrder(ref)
 	}
 	if ref == h.order && !next.exists() && slices.Contains(s.lost.refs, ref) {
 		h.keepFrom, h.order = proof.Revision{}, proof.Ref{} // an order that cannot be shown must not keep out what may be the last copy

@@ -11,6 +11,8 @@ const (
 	filterBits = 1 << 20
 	// Beyond maxFiltered blocks the filter rules out too few to be worth a longer start.
 	maxFiltered = filterBits / 4
+	// An index beyond this size is taken to have more than that, so that a start need not read them to find out.
+	maxFilteredIndexBytes = 1 << 30
 )
 
 // A bloomFilter knows which blocks have a head. Every first write and every
@@ -41,6 +43,9 @@ func (f *bloomFilter) lacks(block proof.BlockID) bool {
 
 // readFilter returns the filter of the index. Should the walk fail, so does every use of the index.
 func (s *Store) readFilter() *bloomFilter {
+	if s.index.SavedBytes() > maxFilteredIndexBytes {
+		return nil
+	}
 	f, blocks := new(bloomFilter), 0
 	for key := range s.index.Walk(headSpace.all()) {
 		blocks++

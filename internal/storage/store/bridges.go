@@ -9,7 +9,9 @@ import (
 // A bridge serves every proof that rests on its epoch, so it is kept once, as a
 // note, and put into charters and anchors as they are read. No proof is rewritten.
 
-func bridgeKey(e *proof.Epoch) string { return "bridge/" + e.Hash().String() }
+const bridgeNotes = "bridge/"
+
+func bridgeKey(e *proof.Epoch) string { return bridgeNotes + e.Hash().String() }
 
 // epochOf returns the epoch in a charter or an anchor.
 func epochOf(shared codec.Value) *proof.SignedEpoch {

@@ -94,6 +94,7 @@ func (s *Store) batch() index.Batch {
 		s.index.Delete(stateSpace.key(nil))
 	} else {
 		s.index.Put(stateSpace.key(nil), s.encode(&s.state))
+		s.noteCovered()
 	}
 	return s.index.Batch()
 }

@@ -1,21 +1,27 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/proof"
 )
 
 const (
 	// A segment is a 32nd of the store's capacity, within these bounds.
-	minSegmentBytes = 64 << 10
-	maxSegmentBytes = 64 << 20
+	minSegmentBytes   = 64 << 10
+	usualSegmentBytes = 64 << 20
+	// In a large log it is a 512th of that, up to a limit. Each segment begins with a list of all the others,
+	// and each must be opened at a start. This makes 20 TB about 21,000 files, and not 300,000.
+	segmentsInLog, maxSegmentBytes = 512, 1 << 30
 
 	// The disk is asked how much room it has after at most this many bytes.
 	measureBytes = 1 << 20
@@ -83,8 +89,10 @@ func (s *Store) HasRoomToSpare() bool {
 
 func (w *writer) leastRoom() int64 { return proof.MaxBlockBytes + bytesReserve*w.segmentBytes }
 
+// overrunBytes counts all but the first segment as one of the usual size, since offsets have 32 bits.
 func (w *writer) overrunBytes(segments int64) int64 {
-	return segments * max(w.segmentBytes, proof.MaxBlockBytes)
+	first := max(w.segmentBytes, proof.MaxBlockBytes)
+	return first + (segments-1)*min(first, usualSegmentBytes)
 }
 
 // segmentLimit returns the size from which the last segment takes no more records.
@@ -102,6 +110,10 @@ func (w *writer) hasRoom() bool {
 
 func (s *Store) diskBytes() int64 { return s.log.Bytes() + s.index.SavedBytes() }
 
+func segmentBytesFor(capacity, logBytes int64) int64 {
+	return min(max(capacity/32, minSegmentBytes), max(logBytes/segmentsInLog, usualSegmentBytes), maxSegmentBytes)
+}
+
 // measure finds how much room the log has. It sets aside what the index will
 // need for its next checkpoint.
 func (s *Store) measure() error {
@@ -109,12 +121,14 @@ func (s *Store) measure() error {
 	if err != nil {
 		return err
 	}
+	s.diskCapacity.Store(s.diskBytes() + free)
 	w := &s.writer
 	if w.free = free; s.maxBytes > 0 {
 		free, total = min(free, s.maxBytes-s.diskBytes()-s.spareBytes()), min(total, s.maxBytes)
 	}
 	w.room, w.unmeasured = free-int64(s.index.UnsavedBytes()), 0
-	w.segmentBytes = min(max(total/32, minSegmentBytes), maxSegmentBytes)
+	s.crowded.Store(w.room < total/5)
+	w.segmentBytes = segmentBytesFor(total, s.log.Bytes())
 	if w.refused == nil {
 		w.refused = s.noNewFile()
 	}
@@ -136,25 +150,31 @@ func (s *Store) noNewFile() error {
 // Heartbeats ask, so it does not wait for a change that is under way, but then answers as it last did.
 func (s *Store) Full() bool {
 	if s.writing.TryLock() {
-		s.full.Store(s.down != nil || s.refusal() != nil || s.measure() != nil || !s.writer.hasRoom())
+		s.full.Store(s.outOfUse() != nil || s.refusal() != nil || s.measure() != nil || !s.writer.hasRoom())
 		s.writing.Unlock()
 	}
 	return s.full.Load()
 }
 
+// DiskCapacity returns how large the store could grow on its disk, whatever its limit, as a write or [Store.Full] last found it.
+func (s *Store) DiskCapacity() int64 { return s.diskCapacity.Load() }
+
+// Capacity returns how large the store could grow on its disk and within its limit.
+func (s *Store) Capacity() int64 { return min(s.DiskCapacity(), cmp.Or(s.maxBytes, math.MaxInt64)) }
+
+// NeedsRoom reports whether the store is full, or has under a fifth of its disk or its limit left.
+func (s *Store) NeedsRoom() bool { return s.Full() || s.crowded.Load() }
+
 // refusal returns an ErrFull while the disk takes no writes. Free space says
 // nothing of inodes, a user's quota or a read-only file system, so after a failed write it tries a block's worth.
 func (s *Store) refusal() error {
 	w := &s.writer
-	if err := s.log.Err(); err != nil {
-		w.refused = err
-	}
 	if w.refused != nil {
 		if err := s.measure(); err != nil {
 			return err
 		}
 		// On a disk that is simply full, the room that is measured decides.
-		if w.refused = s.log.Err(); w.refused == nil && w.free > 2*proof.MaxBlockBytes {
+		if w.refused = nil; w.free > 2*proof.MaxBlockBytes {
 			if w.refused = s.noNewFile(); w.refused == nil {
 				w.refused = s.log.Probe(proof.MaxBlockBytes)
 			}
@@ -275,7 +295,7 @@ func (s *Store) append(r record, body []byte) error {
 }
 
 // noteStandIns tells the log which parts of a record, that is about to be applied, bring no proof or bytes that the store lacks.
-// The index forgets what they replace, so they must stay readable if their sync fails.
+// The index forgets what they replace, and [Store.Durable] must not.
 func (s *Store) noteStandIns(r record, at seglog.Place) {
 	var old row
 	switch r := r.(type) {
@@ -295,14 +315,14 @@ func (s *Store) noteStandIns(r record, at seglog.Place) {
 }
 
 func asFull(err error) error {
-	if !errors.Is(err, seglog.ErrSync) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)) {
+	if !errors.Is(err, seglog.ErrSync) && (system.IsFull(err) || errors.Is(err, syscall.EFBIG)) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
 }
 
 func (s *Store) roll() error {
-	if err := s.log.RollPast(s.writer.skipTo); err != nil {
+	if err := s.log.Roll(s.writer.skipTo); err != nil {
 		if s.log.HalfRolled() { // a torn write before that file would pass for a loss
 			s.writer.skipTo = max(s.writer.skipTo, s.log.End().Segment)
 		}

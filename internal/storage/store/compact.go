@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/storage/store/index"
@@ -24,23 +25,28 @@ const (
 // misled by damage. Each move is an ordinary record, so a crash at any point
 // leaves only a spare copy.
 type compaction struct {
-	victims []uint32
-	ahead   []index.Range // what is left of the pass
-	inPlace bool          // the disk makes no new file, so everything goes into the last segment
+	victims   []uint32
+	ahead     []index.Range     // what is left of the pass
+	skims     bool              // the pass is only for what skimming has missed
+	unskimmed []seglog.Position // what is to be skimmed before it
+	inPlace   bool              // the disk makes no new file, so everything goes into the last segment
 }
 
 func (c *compaction) takes(e seglog.Extent) bool { return slices.Contains(c.victims, e.Segment) }
 
 // compact does one step of compaction, if any is worth doing.
-func (s *Store) compact() error {
+func (s *Store) compact(now time.Time) error {
 	if s.maintenance.compaction == nil {
-		if err := s.step(s.plan); err != nil || s.maintenance.compaction == nil {
+		if err := s.step(func() error { return s.plan(s.erasedSegments(now), now) }); err != nil || s.maintenance.compaction == nil {
 			return err
 		}
 	}
 	c := s.maintenance.compaction
-	var err error
-	for seen, moved := 0, 0; err == nil && len(c.ahead) > 0; seen += pageKeys {
+	err := s.skim(c)
+	if err == nil && len(c.unskimmed) > 0 {
+		return nil
+	}
+	for seen, moved := 0, 0; err == nil && len(c.ahead) > 0 && !(c.skims && s.emptied(c)); seen += pageKeys {
 		if seen >= stepKeys || moved >= stepBytes {
 			return nil
 		}
@@ -53,14 +59,21 @@ func (s *Store) compact() error {
 	return s.retire(c)
 }
 
-// plan picks the emptiest segments, as many as there is room to empty.
-func (s *Store) plan() error {
+// emptied reports whether the index points into none of c's victims.
+func (s *Store) emptied(c *compaction) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return !slices.ContainsFunc(c.victims, func(n uint32) bool { return s.state.live[n] != 0 })
+}
+
+// plan picks the emptiest segments, as many as there is room to empty. Those with erased bytes need have no other garbage.
+func (s *Store) plan(erased map[uint32]bool, now time.Time) error {
 	w, live := &s.writer, s.state.live
 	garbage := func(end seglog.Position) int64 { return int64(end.Offset) - live[end.Segment] }
 	last := s.log.End().Segment
 	candidates := slices.DeleteFunc(s.log.Segments(), func(end seglog.Position) bool {
 		abandoned := end.Segment != last && live[end.Segment] == 0
-		return s.aside.pins(end.Segment) || !abandoned && garbage(end) < max(min(minGarbageBytes, w.segmentBytes/8), int64(end.Offset)/8)
+		return s.aside.pins(end.Segment) || !abandoned && !erased[end.Segment] && garbage(end) < max(min(minGarbageBytes, w.segmentBytes/8), int64(end.Offset)/8)
 	})
 	if len(candidates) == 0 {
 		return nil
@@ -75,12 +88,15 @@ func (s *Store) plan() error {
 	c, room := new(compaction), w.room/2
 	for _, end := range candidates {
 		n := live[end.Segment]
-		if len(c.victims) < maxVictims && (cramped || garbage(end) >= n) && (n == 0 || n < room || s.overLimit(c)) {
+		if len(c.victims) < maxVictims && (cramped || garbage(end) >= n || erased[end.Segment]) && (n == 0 || n < room || s.overLimit(c)) {
 			c.victims, room = append(c.victims, end.Segment), room-n
 		}
 	}
 	if len(c.victims) == 0 {
 		return nil
+	}
+	if len(erased) > 0 {
+		s.restAfterPurge(now, w.room/2-room)
 	}
 	if err := s.writeFirst(); err != nil { // a new segment moves the mark, as any record does
 		return err
@@ -92,6 +108,11 @@ func (s *Store) plan() error {
 	}
 	// Pending proposals come first, or a proof could take over their bytes behind the pass.
 	c.ahead = []index.Range{pendingSpace.all(), revisionSpace.all(), shareSpace.all(), noteSpace.all(), certificateSpace.all()}
+	if c.skims = s.worthSkimming(c); c.skims {
+		for _, n := range c.victims {
+			c.unskimmed = append(c.unskimmed, seglog.Position{Segment: n})
+		}
+	}
 	s.maintenance.compaction = c
 	return nil
 }
@@ -135,7 +156,7 @@ func (s *Store) stepOf(c *compaction, f func() error) error {
 // only MaxBytes is in the way and compaction is the way back under it.
 func (s *Store) overLimit(c *compaction) bool {
 	free, _, err := s.medium.Space()
-	return len(c.victims) == 0 && err == nil && free > 2*maxSegmentBytes
+	return len(c.victims) == 0 && err == nil && free > 2*max(usualSegmentBytes, s.writer.segmentBytes)
 }
 
 // sweep moves what the next page of the index has in c's victims.

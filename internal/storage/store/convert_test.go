@@ -68,7 +68,7 @@ func TestAStoreOf7df0df12KeepsItsHalfDonePruneThroughRebuilds(t *testing.T) {
 	r.asReleased("after compaction")
 	equal(t, "the id", r.ID(), id)
 	// That release takes this name for a segment of a later format, and refuses the folder.
-	equal(t, "the number of marks", len(must(filepath.Glob(filepath.Join(r.dir, "v3-*")))), 1)
+	equal(t, "the number of marks", len(must(filepath.Glob(filepath.Join(r.dir, "v4-*")))), 1)
 }
 
 func TestAPowerCutAtAnyWriteOfTheConversionLosesNothing(t *testing.T) {
@@ -140,20 +140,22 @@ func TestAFirstStartThatCannotOpenTheIndexForWritingKeepsAHalfDonePrune(t *testi
 
 func TestAStoreOfALaterReleaseIsRefusedAndNotChanged(t *testing.T) {
 	dir := releasedStore(t)
-	check(os.WriteFile(filepath.Join(dir, "v4-format"), nil, 0o600))
-	contents := func() map[string]string {
-		files := make(map[string]string)
-		check(filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
-			if err == nil && !e.IsDir() {
-				files[path] = fmt.Sprint(must(e.Info()).ModTime(), must(os.ReadFile(path)))
-			}
-			return err
-		}))
-		return files
-	}
-	before := contents()
-	if _, err := store.Open(dir, store.Options{}); err == nil || !strings.Contains(err.Error(), "format version 4") || !strings.Contains(err.Error(), "later release") {
+	check(os.WriteFile(filepath.Join(dir, "v5-format"), nil, 0o600))
+	before := contentsOf(dir)
+	if _, err := store.Open(dir, store.Options{}); err == nil || !strings.Contains(err.Error(), "format version 5") || !strings.Contains(err.Error(), "later release") {
 		t.Errorf("got the error %v", err)
 	}
-	equal(t, "whether the folder is as it was", maps.Equal(contents(), before), true)
+	equal(t, "whether the folder is as it was", maps.Equal(contentsOf(dir), before), true)
+}
+
+// contentsOf returns the time and bytes of each file under dir.
+func contentsOf(dir string) map[string]string {
+	files := make(map[string]string)
+	check(filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
+		if err == nil && !e.IsDir() {
+			files[path] = fmt.Sprint(must(e.Info()).ModTime(), must(os.ReadFile(path)))
+		}
+		return err
+	}))
+	return files
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/internal/storage/store/storetest"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestWriteTornAtAnyOffsetLosesNothingSynced(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	w, r := newWorld(), inMemory(t, store.Options{})
 	saved, torn, next := w.commit("saved", 1, 200), w.commit("torn", 1, 200), w.commit("next", 1, 200)
@@ -59,6 +61,7 @@ func fragment(w *world, r *rig) (kept, removed []commit) {
 }
 
 func TestCrashAtAnyPointOfCompactionLosesNothing(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	w, r := newWorld(), inMemory(t, store.Options{MaxBytes: 2 << 20})
 	kept, _ := fragment(w, r)
@@ -103,9 +106,8 @@ func TestFailedSyncIsNeverRetriedAsSuccess(t *testing.T) {
 	wantError(t, r.settle(), seglog.ErrSync)
 	wantError(t, r.Sync(), seglog.ErrSync)
 	wantError(t, r.write(w.commit("later", 1, 100)), seglog.ErrSync)
-	r.mustHave(saved)
 
-	r.open() // a restart, with the system's cache intact
+	r.startAnew() // with the system's cache intact
 	r.mustHave(saved)
 	wantError(t, errorOf(r.Entry(doubtful.Ref())), store.ErrNotFound)
 }
@@ -208,6 +210,7 @@ func writeForEver(dir string) {
 }
 
 func TestKilledProcessLosesNothingSynced(t *testing.T) {
+	slow.EvenIfShort(t)
 	if dir := os.Getenv(childEnv); dir != "" {
 		writeForEver(dir)
 	}
@@ -255,18 +258,14 @@ func TestAFailedSyncDuringCompactionIsNotTakenForDamage(t *testing.T) {
 	r.disk.FailSyncs(syscall.EIO)
 	wantError(t, r.settle(), seglog.ErrSync)
 	equal(t, "being full", r.Full(), true)
-	cutOff := 0
 	for _, c := range kept {
-		if _, err := r.Proof(c.Ref()); err != nil {
-			wantError(t, err, store.ErrUnreadable)
-			cutOff++
-		}
+		wantError(t, errorOf(r.Proof(c.Ref())), seglog.ErrSync)
 	}
-	equal(t, "the id", r.ID(), id)
-	equal(t, "whether any copy was cut off", cutOff > 0, true)
 	r.disk.FailSyncs(nil)
-	r.open()
+	r.startAnew()
 	r.mustHave(kept...)
+	equal(t, "the id", r.ID(), id)
+	equal(t, "a count of the damage", r.Recoveries(), 0)
 }
 
 func TestAStoreWhoseDiskRefusesWritesIsFullUntilItTakesThemAgain(t *testing.T) {

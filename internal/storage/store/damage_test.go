@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -132,6 +134,7 @@ func populated(t *testing.T) (*rig, []commit) {
 }
 
 func TestNoHarmToTheIndexChangesAnAnswer(t *testing.T) {
+	slow.EvenIfShort(t)
 	t.Parallel()
 	original, commits := populated(t)
 	reference := copyOf(t, original)
@@ -240,6 +243,7 @@ func TestFolderDeletedWhileOpenIsNeverAcknowledgedInto(t *testing.T) {
 	if r.Sync() == nil {
 		t.Fatal("synced into a deleted file")
 	}
+	r.startAnew()
 	equal(t, "the id's survival", r.ID() == id, false)
 	check(r.write(c))
 	r.reopen()
@@ -247,7 +251,8 @@ func TestFolderDeletedWhileOpenIsNeverAcknowledgedInto(t *testing.T) {
 
 	// An idle store notices too.
 	check(os.RemoveAll(r.dir))
-	check(r.Maintain(w.Now.Std()))
+	wantError(t, r.Maintain(w.Now.Std()), seglog.ErrVanished)
+	r.startAnew()
 	equal(t, "revisions", r.Usage().Revisions, 0)
 }
 

@@ -1,6 +1,12 @@
 package store
 
-import "lanternpost.org/lanternpost/proof"
+import (
+	"slices"
+
+	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
+	"lanternpost.org/lanternpost/proof"
+)
 
 // AddUnverified fills a store for a benchmark, without the cost of signing.
 func (s *Store) AddUnverified(p *proof.Proof, bytes []byte) error {
@@ -28,28 +34,61 @@ func (s *Store) PruneWithoutOrder(block proof.BlockID, reached proof.Revision) e
 	})
 }
 
-// LimitNameMemory replaces maxNameMemory.
-func (s *Store) LimitNameMemory(bytes int) { s.names.maxBytes = bytes }
-
-// SpilledKeys counts the keys of the index that are for names.
-func (s *Store) SpilledKeys() (n int) {
-	defer s.lockAll()()
-	for _, ks := range []keyspace{spillSpace, spilledSpace} {
-		for range s.index.Walk(ks.all()) {
-			n++
-		}
+// ForgetNames makes the index like one from before it had names.
+func (s *Store) ForgetNames() {
+	for _, key := range append(s.keysIn(nameSpace), s.keysIn(namedSpace)...) {
+		s.index.Delete(key)
 	}
-	return n
 }
 
-// NameMemory adds up the names that are in memory, without trusting the store's own count.
-func (s *Store) NameMemory() (bytes int) {
-	s.names.mu.Lock()
-	defer s.names.mu.Unlock()
-	for _, l := range s.names.lists {
-		if l.tree != nil {
-			l.tree.Ascend(func(n blockName) bool { bytes += len(n.name) + nameOverhead; return true })
-		}
+// WithoutDerivedKeys runs f and saves the index, as a program would that leaves the names and orders as it has found them.
+func (s *Store) WithoutDerivedKeys(f func()) error {
+	if err := s.checkpoint(); err != nil {
+		return err
 	}
-	return bytes
+	keys := func() [][]byte {
+		return slices.Concat(s.keysIn(nameSpace), s.keysIn(hidingSpace), s.keysIn(coveredSpace))
+	}
+	found := make(map[string][]byte)
+	for _, key := range keys() {
+		found[string(key)] = slices.Clone(s.index.Get(key))
+	}
+	f()
+	if err := s.checkpoint(); err != nil {
+		return err
+	}
+	for _, key := range keys() {
+		s.index.Delete(key)
+	}
+	for key, value := range found {
+		s.index.Put([]byte(key), value)
+	}
+	return s.index.Save(s.index.Batch())
 }
+
+// FillIndex leaves so many bytes of the index unsaved.
+func (s *Store) FillIndex(bytes int) { s.index.Put([]byte("z"), make([]byte, bytes)) }
+
+func (s *Store) IndexedNames() int { return len(s.keysIn(nameSpace)) }
+
+func (s *Store) SharedValues() int { return len(s.keysIn(valueSpace)) }
+
+func (s *Store) keysIn(ks keyspace) (keys [][]byte) {
+	for key := range s.index.Walk(ks.all()) {
+		keys = append(keys, []byte(string(key)))
+	}
+	return keys
+}
+
+// SegmentsFor returns how many segments a log has by the time that it fills a disk, and whether one record can list so many.
+func SegmentsFor(capacity int64) (segments int, listable bool) {
+	var layout layoutRecord
+	for bytes := int64(0); bytes < capacity; bytes += segmentBytesFor(capacity, bytes) {
+		segments++
+		layout.segments = append(layout.segments, seglog.Position{Segment: uint32(segments), Offset: maxSegmentBytes, Marker: 1 << 63})
+	}
+	return segments, segments <= maxSegments && len(codec.Encode(&layout)) <= seglog.MaxPartBytes
+}
+
+// Roll begins another segment.
+func (s *Store) Roll() error { return s.update(s.roll) }

@@ -102,6 +102,19 @@ func (r *rig) open() {
 	}
 }
 
+// startAnew does what a peer does once its store has stopped.
+func (r *rig) startAnew() {
+	select {
+	case <-r.Stopped():
+	default:
+		r.t.Fatal("the store has not stopped")
+	}
+	_ = r.Close()
+	r.options.After = r.Trail()
+	r.open()
+	r.options.After = store.Trail{}
+}
+
 func (r *rig) reopen() {
 	check(r.Close())
 	r.open()

@@ -20,6 +20,20 @@ func (f *forfeit) Code(c *codec.Coder) {
 	f.highest.Code(c)
 }
 
+// Expire drops a pending proposal if a later revision is proven, unless its own proof may be in a part of the log that is gone.
+// It writes no record: any that a replay brings back can expire again.
+func (s *Store) Expire(ref proof.Ref) error {
+	return s.update(func() error {
+		if r := s.pending(ref); r.exists() && ref.Revision.Term > s.doubtedTerm() && s.head(ref.Block).newest.Revision.After(ref.Revision) {
+			s.change(func() {
+				s.editRow(ref, false, r, row{})
+				s.charge(ref, r.size)
+			})
+		}
+		return nil
+	})
+}
+
 // charge keeps the weight of a proposal that has expired.
 func (s *Store) charge(ref proof.Ref, size uint32) {
 	var f forfeit

@@ -12,7 +12,7 @@ const (
 	Unwritable
 	// Slow means that the disk has been at one call for so long that nobody can tell yet whether it works, or has lately been as long at a few.
 	Slow
-	// Unreadable means that the disk reads nothing of the log, or that the store cannot use its index.
+	// Unreadable means that the disk reads nothing of the log, or that the store cannot use its index, or has stopped.
 	Unreadable
 	// Hung means that the disk has left one call unanswered for far longer than a busy disk takes.
 	Hung
@@ -48,7 +48,7 @@ func (s *Store) Health() Health {
 	switch waited := s.calls.longest(); {
 	case waited >= hungTicks, s.besides.longest() >= besideTicks:
 		return Hung
-	case s.blind.Load():
+	case s.blind.Load(), s.Fault() != nil:
 		return Unreadable
 	case waited >= slowTicks, longCalls > 1 && theirTicks > slowTicks: // a write takes two syncs
 		return Slow

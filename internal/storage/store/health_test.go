@@ -71,8 +71,10 @@ func TestADiskThatReadsNothingIsOutOfServiceUntilItReadsAgain(t *testing.T) {
 	for _, syncs := range []error{nil, syscall.EIO} {
 		r, c := inMemory(t, store.Options{}), newWorld().commit("atlas", 1, 100)
 		check(errors.Join(r.write(c), r.Sync(), r.SetNote("any", []byte{1})))
-		r.disk.FailSyncs(syncs)
-		_ = r.Sync()
+		if r.disk.FailSyncs(syncs); r.Sync() != nil {
+			r.disk.FailSyncs(nil)
+			r.startAnew()
+		}
 		r.disk.FailReads(func(string, int64, int) error { return syscall.EIO })
 		wantError(t, errorOf(r.Bytes(c.Ref())), store.ErrUnreadable)
 		_ = r.Maintain(r.now.Add(5 * time.Second))

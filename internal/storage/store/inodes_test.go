@@ -68,7 +68,7 @@ func TestCrashAtAnyPointOfCompactionWithNoFreeInodesLosesNothing(t *testing.T) {
 					equal(t, "the note", string(must(after.Note("note"))), "value")
 				}
 				if got, was := f.Usage().Bytes, r.Usage().Bytes; finished {
-					if saved != "midway" && got > was*3/4 { // see store-100
+					if saved != "midway" && got > was*3/4 { // which would need a spare
 						t.Errorf("%d bytes of %d are still used", got, was)
 					}
 					f.disk.FailAfter(1 << 20)

@@ -20,6 +20,10 @@ const (
 	pendingSpace   keyspace = 'p' // ref: row
 	forfeitSpace   keyspace = 'f' // block and term, as a ref: forfeit
 	pruningSpace   keyspace = 'o' // block: the key of the next revision that its order has yet to drop
+	hidingSpace    keyspace = 'g' // ref of an order: a hiding
+	erasedSpace    keyspace = 'e' // segment that has pruned bytes: 1
+	nameSpace      keyspace = 'm' // collection and name: the first eight bytes of the block's id
+	namedSpace     keyspace = 'l' // collection, or nothing for all: the key of the first head whose name may be missing
 	wantedSpace    keyspace = 'w' // ref: nothing
 	unstampedSpace keyspace = 'u' // ref: nothing
 	itemSpace      keyspace = 't' // tag, ref: whether unanchored
@@ -30,8 +34,9 @@ const (
 	stateSpace     keyspace = 'x' // nothing: state
 
 	certificateSpace keyspace = 'c' // ref: the extent of its certificateRecord
-	spillSpace       keyspace = 'm' // collection and name: the start of its block's id
-	spilledSpace     keyspace = 'k' // block: its key in spillSpace
+	coveredSpace     keyspace = 'y' // nothing: the position in the log up to which the derived keys are complete
+
+	// An index of version 6 may have keys that begin with 'k', which nothing reads.
 )
 
 const refBytes = 32 + 8 + 8 + 32

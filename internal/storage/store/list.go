@@ -2,10 +2,8 @@ package store
 
 import (
 	"errors"
-	"iter"
 	"slices"
 
-	"lanternpost.org/lanternpost/internal/storage/store/index"
 	"lanternpost.org/lanternpost/internal/wire/fingerprint"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -97,10 +95,9 @@ func (s *Store) queue(ks keyspace, length *int64, after proof.Ref, limit int) ([
 	})
 }
 
-// Pendings returns, for each block in prefix that comes after the given one,
-// its highest pending proposal of a term before the given one, if that is above
-// its newest proof. Like PendingOf, it passes over those that a failed sync has dropped.
-func (s *Store) Pendings(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) ([]proof.Proposal, error) {
+// Pendings returns the pending proposals in prefix that come after a ref, in the order of Scan,
+// if they are of a term before the given one, and above their block's newest proof.
+func (s *Store) Pendings(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) ([]proof.Proposal, error) {
 list:
 	for {
 		refs, err := s.pendingRefs(prefix, after, before, limit)
@@ -124,7 +121,7 @@ list:
 // PendingOf lists up to limit of a block's pending proposals, the highest first. Unlike Pendings, it does not pass over the superseded.
 func (s *Store) PendingOf(block proof.BlockID, limit int) ([]proof.Ref, error) {
 	return view(s, func() (refs []proof.Ref, _ error) {
-		for ref := range s.votes(reversed(pendingSpace.block(block))) {
+		for ref := range s.rows(reversed(pendingSpace.block(block))) {
 			if refs = append(refs, ref); len(refs) == limit {
 				break
 			}
@@ -169,17 +166,6 @@ func (s *Store) ScanPending(prefix proof.Prefix, after proof.Ref, before proof.T
 	return refs, next, err
 }
 
-// votes walks through pending proposals, less those that a failed sync has dropped. No vote was given for those.
-func (s *Store) votes(keys index.Range) iter.Seq2[proof.Ref, row] {
-	return func(yield func(proof.Ref, row) bool) {
-		for ref, r := range s.rows(keys) {
-			if !s.log.Dropped(r.record) && !yield(ref, r) {
-				return
-			}
-		}
-	}
-}
-
 // Holds reports whether the store has the bytes of a proposal, proven or pending.
 func (s *Store) Holds(ref proof.Ref) (bool, error) {
 	return view(s, func() (bool, error) {
@@ -188,8 +174,8 @@ func (s *Store) Holds(ref proof.Ref) (bool, error) {
 	})
 }
 
-// pendingRefs goes a few blocks at a time, since it may have many superseded proposals to pass over, and writers wait meanwhile.
-func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref, err error) {
+// pendingRefs goes a page at a time, since it may have many superseded proposals to pass over, and writers wait meanwhile.
+func (s *Store) pendingRefs(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) (refs []proof.Ref, err error) {
 	for more := true; more && err == nil; {
 		var some []proof.Ref
 		first := after
@@ -202,23 +188,18 @@ func (s *Store) pendingRefs(prefix proof.Prefix, after proof.BlockID, before pro
 	return refs, err
 }
 
-// somePendingRefs also returns the last block that it has been through, and whether to go on from there.
-func (s *Store) somePendingRefs(prefix proof.Prefix, after proof.BlockID, before proof.Term, limit int) (refs []proof.Ref, last proof.BlockID, more bool) {
+// somePendingRefs also returns the last proposal that it has looked at, and whether to go on from there.
+func (s *Store) somePendingRefs(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) (refs []proof.Ref, last proof.Ref, more bool) {
 	var newest proof.Revision
 	seen := 0
-	for ref := range s.votes(from(pendingSpace.within(prefix), pendingSpace.block(after).To)) {
-		n := len(refs)
-		if seen++; ref.Block != last {
-			if full := n > 0 && n == limit; full || seen > pageKeys {
-				return refs, last, !full
-			}
-			last, newest = ref.Block, s.head(ref.Block).newest.Revision
+	for ref := range s.rows(from(pendingSpace.within(prefix), successor(pendingSpace.refKey(after)))) {
+		if full := len(refs) > 0 && len(refs) == limit; full || seen == pageKeys {
+			return refs, last, !full
 		}
-		switch {
-		case ref.Revision.Term >= before || !ref.Revision.After(newest):
-		case n > 0 && refs[n-1].Block == ref.Block:
-			refs[n-1] = ref
-		default:
+		if seen++; ref.Block != last.Block {
+			newest = s.head(ref.Block).newest.Revision
+		}
+		if last = ref; ref.Revision.Term < before && ref.Revision.After(newest) {
 			refs = append(refs, ref)
 		}
 	}

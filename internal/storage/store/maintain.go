@@ -2,9 +2,7 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/storage/store/index"
@@ -13,15 +11,9 @@ import (
 )
 
 const (
-	// supersededFor is how long a pending proposal outlives a proof at or above
-	// it, outside the prefixes of KeepProposals. Its own proof may still be on the way, and will want the bytes.
-	// A write that has lost a race counts on it for half as long.
-	supersededFor = 10 * time.Minute
-
-	// How often Maintain looks for missing files and for old pending proposals,
+	// How often Maintain looks for missing files,
 	// and saves an index that is not growing fast enough to save itself.
 	inspectEvery = 5 * time.Second
-	expireEvery  = time.Minute
 	saveEvery    = 30 * time.Second
 	// A few saves, however small, make the table rewrite itself. So changes of
 	// under trifleBytes, such as an idle peer's notes, wait for saveTrifleEvery.
@@ -36,10 +28,14 @@ const (
 
 // maintenance is the progress of upkeep. None of it need survive a restart.
 type maintenance struct {
-	inspected, expired, saved time.Time
-	expiring                  []byte // where the pass over pending proposals has got to
-	compaction                *compaction
-	indexFailing              time.Time // since when one read of the index has failed, on a disk that answers
+	inspected, saved time.Time
+	tidying          []byte // where the pass over names has got to
+	compaction       *compaction
+	indexFailing     time.Time // since when one read of the index has failed, on a disk that answers
+
+	erasuresSought     bool          // the index has been asked for segments with pruned bytes
+	erasedAt, purgedAt time.Time     // when more of those were noticed, and when some were last compacted
+	purgeRest          time.Duration // after that
 
 	spared  time.Time
 	tended  time.Time
@@ -55,8 +51,7 @@ func due(last *time.Time, now time.Time, every time.Duration) bool {
 	return true
 }
 
-// Maintain does one bounded step of upkeep: it reclaims space, drops pending
-// proposals that were superseded a while ago, and saves the index. Call it about
+// Maintain does one bounded step of upkeep: it reclaims space, and saves the index. Call it about
 // once a second; with nothing to do it costs a few microseconds.
 func (s *Store) Maintain(now time.Time) error {
 	if s.syncWanted.Swap(false) {
@@ -69,46 +64,35 @@ func (s *Store) Maintain(now time.Time) error {
 	return err
 }
 
-// KeepProposals keeps superseded proposals from expiring under the prefixes that f returns, since their
-// writers may hold proofs. They stay until they are proven, pruned or removed. Maintain calls f with no lock held.
-func (s *Store) KeepProposals(f func() []proof.Prefix) { s.kept.Store(&f) }
-
-func (s *Store) keptPrefixes() []proof.Prefix {
-	if f := s.kept.Load(); f != nil {
-		return (*f)()
-	}
-	return nil
-}
-
 func (s *Store) maintain(now time.Time) error {
-	kept := s.keptPrefixes()
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
+	if fault := s.Fault(); fault != nil {
+		return fault
+	}
 	if due(&s.maintenance.inspected, now, inspectEvery) {
 		err := s.inspect(now)
 		if s.blind.Store(s.readsNothing()); err != nil {
 			return err
 		}
 	}
-	if err := cmp.Or(s.down, s.log.Err()); err != nil {
+	if err := s.outOfUse(); err != nil {
 		return err // and not whatever a chore would run into because of it
 	}
 	s.tendSpare(now)
-	if s.maintenance.expiring != nil || due(&s.maintenance.expired, now, expireEvery) {
-		if err := s.step(func() error { return s.expire(proof.At(now), kept) }); err != nil {
-			return err
-		}
-	}
 	if err := s.step(s.tendPrunes); err != nil {
 		return err
 	}
 	if err := s.step(func() error { s.noteAllowances(0); return s.tidyLost() }); err != nil {
 		return err
 	}
+	if err := s.tidyNames(); err != nil {
+		return err
+	}
 	if err := s.tendAside(now); err != nil {
 		return err
 	}
-	if err := s.compact(); err != nil {
+	if err := s.compact(now); err != nil {
 		return err
 	}
 	every := saveEvery
@@ -130,7 +114,7 @@ func (s *Store) inspect(now time.Time) error {
 		s.retry(down, now)
 		return s.down
 	}
-	if err := cmp.Or(s.down, s.log.Err()); err != nil {
+	if err := s.outOfUse(); err != nil {
 		return err
 	}
 	if !s.log.Inspect() {
@@ -166,39 +150,4 @@ func (s *Store) page(keys index.Range, match func(key, value []byte) bool) (matc
 		}
 	}
 	return matched, nil
-}
-
-// expire goes on with the pass over pending proposals. It writes no record:
-// any that a replay brings back will expire again.
-func (s *Store) expire(now proof.Time, kept []proof.Prefix) error {
-	if s.state.usage.Pendings == 0 {
-		s.maintenance.expiring = nil
-		return nil
-	}
-	var keys [][]byte
-	doubted := s.doubtedTerm()
-	keys, s.maintenance.expiring = s.page(from(pendingSpace.all(), s.maintenance.expiring), func(key, _ []byte) bool {
-		ref := refOf(key)
-		keeps := func(p proof.Prefix) bool { return p.Contains(ref.Block) }
-		return ref.Revision.Term > doubted && !slices.ContainsFunc(kept, keeps) && !ref.Revision.After(s.head(ref.Block).newest.Revision)
-	})
-	for _, key := range keys {
-		ref := refOf(key)
-		old := s.pending(ref)
-		next := old
-		switch {
-		case old.superseded == 0:
-			next.superseded = max(now, 1)
-		case now > old.superseded.Add(proof.Duration(supersededFor)):
-			next = row{}
-		default:
-			continue
-		}
-		s.change(func() {
-			if s.editRow(ref, false, old, next); !next.exists() {
-				s.charge(ref, old.size)
-			}
-		})
-	}
-	return nil
 }

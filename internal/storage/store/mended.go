@@ -27,6 +27,11 @@ func noteHash(meta []byte) []byte {
 	return hash[:4]
 }
 
+// isMisread reports whether the log has made of a damaged record one that was never written. Err is that of decoding it.
+func isMisread(r record, err error, meta []byte, at seglog.Place) bool {
+	return err != nil && at.Rotten || err == nil && at.Mended && !isGenuine(r, meta, at)
+}
+
 // isGenuine checks a mended record against its writer's signature or its hash, if it has either.
 func isGenuine(r record, meta []byte, at seglog.Place) bool {
 	signed := func(p *proof.Proposal) bool { return p.Writer().Signed(p.Hash(), p.Signature) }

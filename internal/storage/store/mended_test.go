@@ -1,7 +1,10 @@
 package store_test
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"errors"
+	"os"
 	"slices"
 	"testing"
 
@@ -51,6 +54,29 @@ func TestAWronglyMendedNoteIsNotBelieved(t *testing.T) {
 			if right, kept := string(got) == value, f.ID() == r.ID(); right != kept || kept != (len(mask) == 1) {
 				t.Fatalf("%d damaged bytes at %d: the note is %q, and that the id is kept is %v", len(mask), at, got, kept)
 			}
+		}
+	}
+}
+
+func TestAWronglyMendedRecordDoesNotEndTheReadingOfRemains(t *testing.T) {
+	w, r := newWorld(), onDisk(t, store.Options{})
+	first, second := w.commit("minutes", 1, 100), w.commit("atlas", 1, 100)
+	must(r.AddProof(first.Verified, first.data))
+	must(r.AddProof(second.Verified, second.data))
+	check(r.Close())
+	path, encoded := r.segments()[0], codec.Encode(first.proposal())
+	whole := must(os.ReadFile(path))
+	for at := range len(encoded) - len(passesForOneByte) {
+		garbled := slices.Clone(whole)
+		part := garbled[bytes.Index(whole, encoded)+at:]
+		subtle.XORBytes(part, part, passesForOneByte)
+		check(os.WriteFile(path, garbled, 0o600))
+		remains, err := store.ReadRemains(r.dir, w.Owner.Key(), store.NewParts())
+		if err != nil {
+			t.Fatalf("damage at %d: %v", at, err)
+		}
+		if proofs, _ := remains.Proofs(); len(proofs) != 1 || proofs[0].Proposal.Ref() != second.Ref() || remains.Flaws != 1 {
+			t.Fatalf("damage at %d: it finds %d proofs and %d flaws", at, len(proofs), remains.Flaws)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire/fingerprint"
 	"lanternpost.org/lanternpost/proof"
@@ -155,7 +156,7 @@ func (m *model) compare(r *rig, commits, stamped []commit) {
 	}
 	slices.SortFunc(items, fingerprint.Compare)
 	equal(r.t, "the summary", must(r.Summary(proof.Prefix{})), fingerprint.Of(proof.Prefix{}, items))
-	equal(r.t, "the collection's size", r.CollectionBytes(commits[0].proposal().Collection), size)
+	equal(r.t, "the collection's size", r.Usage().Collections[commits[0].proposal().Collection], size)
 
 	for i, c := range commits {
 		ref := c.Ref()
@@ -173,6 +174,7 @@ func (m *model) compare(r *rig, commits, stamped []commit) {
 
 // The store is small enough to be compacted many times over.
 func TestAgreesWithAModelThroughCompactionsAndRestarts(t *testing.T) {
+	slow.EvenIfShort(t)
 	onBoth(t, store.Options{MaxBytes: 2 << 20}, func(t *testing.T, w *world, r *rig) {
 		random := rand.New(rand.NewPCG(1, 2))
 		var commits, stamped []commit

@@ -76,10 +76,12 @@ func TestBlocksWrittenWhileNamesAreIndexedAreListed(t *testing.T) {
 	r, template := inMemory(t, store.Options{}), newWorldOf(5, 7).commit("template", 1, 1)
 	want := addBlocks(r, template, proof.Key{1}, "old ", 2000)
 	addBlocks(r, template, proof.Key{2}, "other ", 100)
+	r.ForgetNames()
 	for step := 0; ; step++ {
 		list, err := r.Names(proof.Key{1}, proof.Prefix{}, "", "", 0)
 		if errors.Is(err, store.ErrIndexing) {
 			want = append(want, addBlocks(r, template, proof.Key{1}, fmt.Sprint("step ", step), 20)...)
+			r.reopen()
 			continue
 		}
 		check(err)
@@ -95,6 +97,7 @@ func TestNoStepOfIndexingTakesLongOnASlowDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, template := inMemory(t, store.Options{}), newWorldOf(5, 7).commit("template", 1, 1)
 		want := addBlocks(r, template, proof.Key{1}, "", 1200)
+		r.ForgetNames()
 		r.reopen()
 		r.disk.FailReads(func(string, int64, int) error {
 			time.Sleep(10 * time.Millisecond)
@@ -113,93 +116,27 @@ func TestNoStepOfIndexingTakesLongOnASlowDisk(t *testing.T) {
 	})
 }
 
-// The disk has no room for names.
-func TestNamesTakeBoundedMemoryAndAreNeverCutShort(t *testing.T) {
-	r, template := inMemory(t, store.Options{MaxBytes: 2 << 20}), newWorldOf(5, 7).commit("template", 1, 1)
-	r.LimitNameMemory(8000) // for about 150 names
-	for round := range 2 {
-		for _, collection := range []proof.Key{{1}, {2}} { // each pushes the other out, which then misses a write
-			addBlocks(r, template, collection, "", 100+round)
-			equal(t, "the number of names", len(must(r.names(collection, proof.Prefix{}, "", "", 0))), 100+round)
-		}
-	}
-	addBlocks(r, template, proof.Key{2}, "", 200)
-	addBlocks(r, template, proof.Key{3}, "", 200)
-	wantError(t, errorOf(r.names(proof.Key{2}, proof.Prefix{}, "", "", 0)), store.ErrTooManyNames)
-	wantError(t, errorOf(r.names(proof.Key{3}, proof.Prefix{}, "", "", 0)), store.ErrTooManyNames)
-	equal(t, "the number of names", len(must(r.names(proof.Key{1}, proof.Prefix{}, "", "", 0))), 101)
-	for _, e := range must(r.Scan(proof.Prefix{Len: 1}, proof.Ref{}, 0)) {
-		check(r.Remove(e.Ref))
-	}
-	if _, err := r.names(proof.Key{3}, proof.Prefix{}, "", "", 0); err != nil {
-		t.Errorf("with half of its blocks released: %v", err)
-	}
-}
-
-func TestListingOneCollectionDoesNotPushOutTheNamesOfAnother(t *testing.T) {
+func TestNamesOutlastARestartAndGoWithTheirBlocks(t *testing.T) {
 	r, template := inMemory(t, store.Options{}), newWorldOf(5, 7).commit("template", 1, 1)
-	r.LimitNameMemory(8000) // for about 150 names
-	for _, collection := range []proof.Key{{1}, {2}} {
-		addBlocks(r, template, collection, "", 100)
+	addBlocks(r, template, proof.Key{1}, "", 1200)
+	r.reopen()
+	list := must(r.Names(proof.Key{1}, proof.Prefix{}, "", "", 0))
+	equal(t, "the number of names", len(list), 1200)
+	for _, n := range list[100:] {
+		check(r.Remove(n.Newest.Ref))
 	}
-	check(r.settle())
-	readsToList := func(collection proof.Key) (reads int) {
-		r.disk.FailReads(func(string, int64, int) error { reads++; return nil })
-		defer r.disk.FailReads(nil)
-		must(r.names(collection, proof.Prefix{}, "", "", 0))
-		return reads
+	for range 100 {
+		check(r.Maintain(time.Now()))
 	}
-	readsToList(proof.Key{1})
-	alone := readsToList(proof.Key{1})
-	readsToList(proof.Key{2})
-	if reads := readsToList(proof.Key{1}); reads > alone+10 {
-		t.Errorf("after a stranger's listing, the names were read from the log again, in %d reads and not %d", reads, alone)
-	}
-}
-
-func TestNamesThatDoNotFitInMemoryAreListedAndLeaveWithTheirBlocks(t *testing.T) {
-	onBoth(t, store.Options{MaxBytes: 64 << 20}, func(t *testing.T, w *world, r *rig) {
-		template, collection := w.commit("template", 1, 1), proof.Key{1}
-		addBlocks(r, template, proof.Key{2}, "other ", 200)
-		want := addBlocks(r, template, collection, "b", 1500)
-		for i, restart := range []func(){func() {}, r.reopen, r.rebuild} {
-			restart()
-			r.LimitNameMemory(8000) // for about 150 names
-			must(r.names(collection, proof.Prefix{}, "", "", 1))
-			equal(t, "the other's names", len(must(r.names(proof.Key{2}, proof.Prefix{}, "", "", 0))), 200)
-			want = append(want, addBlocks(r, template, collection, fmt.Sprint("c", i), 20)...)
-			for _, name := range want[:10] {
-				check(r.Remove(must(r.Top(proof.NewBlockID(collection, name))).Newest.Ref))
-			}
-			want = want[10:]
-			if n := r.NameMemory(); n == 0 || n > 8000 {
-				t.Fatalf("the names take %d bytes of memory, and may take 8000", n)
-			}
-			for _, limit := range []int{0, 7, 512} {
-				got := []string{""}
-				for n := 0; n < len(got); {
-					n = len(got)
-					for _, named := range must(r.names(collection, proof.Prefix{}, "", got[n-1], limit)) {
-						got = append(got, named.Name)
-					}
-				}
-				if !slices.Equal(got[1:], want) {
-					t.Fatalf("in pages of %d it lists %d names of %d", limit, len(got)-1, len(want))
-				}
-			}
-		}
-		for _, e := range must(r.Scan(proof.Prefix{}, proof.Ref{}, 0)) {
-			check(r.Remove(e.Ref))
-		}
-		equal(t, "the keys that are left", r.SpilledKeys(), 0)
-	})
+	equal(t, "the names in the index", r.IndexedNames(), 100)
+	equal(t, "the names that are listed", len(must(r.Names(proof.Key{1}, proof.Prefix{}, "", "", 0))), 100)
 }
 
 func BenchmarkNames(b *testing.B) {
 	const million = 1_000_000
 	r, _ := loaded(b, million, million, 1)
 	owner, seat := newWorldOf(5, 7).Owner.Key(), proof.Prefix{Len: 4}
-	b.Run("index", func(b *testing.B) {
+	b.Run("first page after a start", func(b *testing.B) {
 		for b.Loop() {
 			r.reopen()
 			must(r.names(owner, seat, "", "", 1))

@@ -10,7 +10,7 @@ import (
 
 // The store has a prune that an earlier release noted only in the index, and one revision that truly lacks its bytes.
 func TestAHalfDonePruneIsNoLossIfTheIndexWentBeforeTheConversion(t *testing.T) {
-	if knownbug.Open(t, "store-477", "revisions seem to lack their bytes") {
+	if knownbug.Limit(t, "store-477", "revisions seem to lack their bytes") {
 		return
 	}
 	r := &rig{t: t, dir: releasedStore(t), options: small}

@@ -13,7 +13,7 @@ func (s *Store) prune(h *head, order proof.Ref, keepFrom proof.Revision) {
 	s.forgive(h.collection, block, keepFrom)
 	s.prunePage(h, block)
 	for _, ref := range s.refs(pendingSpace.below(block, keepFrom), func(row) bool { return true }) {
-		s.setPending(h, ref, s.row(pendingSpace, ref), row{})
+		s.dropPruned(h, pendingSpace, ref)
 	}
 }
 
@@ -25,8 +25,7 @@ func (s *Store) prunePage(h *head, block proof.BlockID) {
 	start := s.pruneFrom(block)
 	keys, next := s.page(from(revisionSpace.below(block, h.keepFrom), start), func(_, _ []byte) bool { return true })
 	for _, key := range keys {
-		ref := refOf(key)
-		s.setRevision(h, ref, s.row(revisionSpace, ref), row{})
+		s.dropPruned(h, revisionSpace, refOf(key))
 	}
 	if next != nil {
 		s.index.Put(pruningSpace.key(block[:]), next)

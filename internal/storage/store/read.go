@@ -52,6 +52,24 @@ func (s *Store) Durable(ref proof.Ref) bool {
 	return durable
 }
 
+// ProofDurable is [Store.Durable] for the proof alone. Every query asks it, so it seldom needs the index.
+func (s *Store) ProofDurable(ref proof.Ref) bool {
+	durable, _ := view(s, func() (bool, error) { // it is false on an error
+		if s.tops.isDurable(ref) {
+			return true, nil
+		}
+		durable := s.log.Durable(s.revision(ref).record)
+		if durable {
+			s.tops.markDurable(ref)
+		}
+		return durable, nil
+	})
+	if !durable {
+		s.syncWanted.Store(true)
+	}
+	return durable
+}
+
 // Pruned reports whether the store has an order to prune a revision.
 func (s *Store) Pruned(ref proof.Ref) (bool, error) {
 	return view(s, func() (bool, error) { return s.pruned(ref), nil })

@@ -158,14 +158,15 @@ func (r *proofRecord) apply(s *Store, at seglog.Place) {
 	if proven {
 		s.setRevision(&h, ref, old, next)
 	} else {
+		s.noteName(&h, ref.Block, p.Name)
 		s.setRevision(&h, ref, row{}, next)
 		s.setPending(&h, ref, old, row{})
 	}
+	s.noteOrder(ref, &p.Change)
 	if p.KeepFrom.After(h.keepFrom) {
 		s.prune(&h, ref, p.KeepFrom)
 	}
 	s.setHead(ref.Block, &h)
-	s.noteName(p.Collection, ref.Block, p.Name)
 }
 
 // An amendRecord gives a proof a new standing. It names the proof's record,

@@ -38,7 +38,12 @@ func (s *Store) MakesRoom(block proof.BlockID, ch *proof.Change) (bool, error) {
 
 func (s *Store) makesRoom(block proof.BlockID, ch *proof.Change) (bool, error) {
 	h := s.head(block)
-	if !ch.Deleted && ch.KeepFrom.IsZero() || ch.Size > h.row.size { // an order repeats the newest content
+	if ch.IsOrder() && ch.KeepFrom.IsZero() {
+		if may, err := s.mayOrder(block, ch); may || err != nil {
+			return may, err
+		}
+	}
+	if !ch.Deleted && !ch.IsOrder() || ch.Size > h.row.size { // an order repeats the newest content
 		return false, nil
 	}
 	live, err := s.isLive(h.row, true)

@@ -23,7 +23,7 @@ type row struct {
 	charter, anchor     sharedID
 	stamped, unanchored bool
 
-	// Of a pending proposal: when upkeep first saw a proof at or above it.
+	// Saved indexes have this field, which is no longer used.
 	superseded proof.Time
 }
 
@@ -104,10 +104,11 @@ func (st *state) weight(collection proof.Key) int64 {
 }
 
 // indexVersion changes with the form of any key or value. An index of a later version is refused.
-// One of an earlier version is rebuilt, but for these two, which are converted.
+// One of an earlier version is rebuilt, but for these three, which are converted.
 const (
-	indexVersion       = 6
-	unconvertedVersion = 5
+	indexVersion       = 7
+	namelessVersion    = 6 // it lacks the derived keys, which are then added as they are needed
+	unconvertedVersion = 5 // it may also know of prunes that the log does not
 	uncountedVersion   = 4 // it also lacks the counts of records
 )
 
@@ -119,7 +120,7 @@ func (st *state) Code(c *codec.Coder) {
 		version = unconvertedVersion
 	}
 	codec.Uint(c, &version)
-	st.uncounted, st.unconverted = version == uncountedVersion, version < indexVersion
+	st.uncounted, st.unconverted = version == uncountedVersion, version < namelessVersion
 	c.Require(uncountedVersion <= version && version <= indexVersion, "another version of the index")
 	st.through.Code(c)
 	st.last.Code(c)

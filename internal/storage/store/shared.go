@@ -113,14 +113,15 @@ func firstID(encoding []byte) sharedID {
 	return sharedID(binary.BigEndian.Uint64(hash[:])>>1) + 1
 }
 
-// intern returns the id of a value, and stores it if it is new.
+// intern returns the id of a value, and stores it unless it is in use. The record of one that
+// is not counts as garbage, so its segment may be gone, or about to go.
 func (s *Store) intern(value codec.Value, reserve int64) (sharedID, error) {
 	s.writer.scratch = codec.Append(s.writer.scratch[:0], value)
 	encoding := s.writer.scratch
 	// An id is short enough for a collision to be found, so compare, and move on if need be.
 	for id := firstID(encoding); ; id++ {
 		switch known := s.sharedValue(id); {
-		case known == nil:
+		case known == nil, bytes.Equal(known.encoding, encoding) && s.share(id).users == 0:
 			return id, s.commit(&sharedRecord{id, bytes.Clone(encoding)}, nil, reserve)
 		case bytes.Equal(known.encoding, encoding):
 			return id, nil

@@ -58,16 +58,19 @@ type Options struct {
 	// KeepsSpare has the store hold a little of its disk in advance, with which it can free more if others fill the rest.
 	// A peer sets it. It is off for stores that have a disk to themselves, as in the simulator. See journal/bugs/store-113.md.
 	KeepsSpare bool
+	// After is the trail of a store that has stopped in this place. A log that departs from it takes a new id.
+	After Trail
+	// ReadOnly, with After, serves what that store had made durable, and neither writes nor syncs anything.
+	ReadOnly bool
 }
 
 // A Mark says how much a store has made durable. It never falls, unless the store
 // loses something. Kept outside the store, it gives away one restored from a backup.
 type Mark uint64
 
-func markOf(log *seglog.Log) Mark {
-	synced := log.Synced()
-	return Mark(synced.Segment)<<32 | Mark(synced.Offset)
-}
+func markOf(log *seglog.Log) Mark { return markAt(log.Synced()) }
+
+func markAt(p seglog.Position) Mark { return Mark(p.Segment)<<32 | Mark(p.Offset) }
 
 // A Medium is what a store lives on.
 type Medium interface {
@@ -142,30 +145,35 @@ type Usage struct {
 // A Store is safe for concurrent use. A change is visible at once, and durable
 // after [Store.Sync]. Where a method takes a limit, zero means none.
 type Store struct {
-	medium     Medium
-	logger     *slog.Logger
-	maxBytes   int64
-	keepsSpare bool
-	openedAt   Mark
-	id         atomic.Pointer[proof.StoreID]
-	savedID    atomic.Pointer[proof.StoreID]
-	roomy      atomic.Bool // any block would be taken, as of the last write
-	unwritable atomic.Bool
-	recoveries atomic.Uint64
-	blind      atomic.Bool // as upkeep last found readsNothing
-	calls      diskCalls
-	besides    diskCalls // see Beside
-	failed     failedReads
-	saving     atomic.Bool                // a checkpoint has been started in the background
-	syncWanted atomic.Bool                // see Durable
-	marked     atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
-	full       atomic.Bool                // as Full last found it
-	losses     atomic.Uint64              // records found damaged since it was opened
-	onLoss     atomic.Pointer[func(proof.Ref)]
-	onRot      atomic.Pointer[func(proof.Ref)]
-	damaged    *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
-	kept       atomic.Pointer[func() []proof.Prefix]      // see KeepProposals
-	names      nameLists
+	medium       Medium
+	logger       *slog.Logger
+	maxBytes     int64
+	readOnly     bool
+	keepsSpare   bool
+	openedAt     Mark
+	id           atomic.Pointer[proof.StoreID]
+	savedID      atomic.Pointer[proof.StoreID]
+	roomy        atomic.Bool // any block would be taken, as of the last write
+	crowded      atomic.Bool // little room was left when it was last measured
+	unwritable   atomic.Bool
+	diskCapacity atomic.Int64
+	recoveries   atomic.Uint64
+	fault        atomic.Pointer[error] // see stop
+	stopped      chan struct{}
+	blind        atomic.Bool // as upkeep last found readsNothing
+	calls        diskCalls
+	besides      diskCalls // see Beside
+	failed       failedReads
+	saving       atomic.Bool                // a checkpoint has been started in the background
+	syncWanted   atomic.Bool                // see Durable
+	marked       atomic.Pointer[seglog.Log] // the log, for those who cannot wait for a lock
+	full         atomic.Bool                // as Full last found it
+	losses       atomic.Uint64              // records found damaged since it was opened
+	onLoss       atomic.Pointer[func(proof.Ref)]
+	onRot        atomic.Pointer[func(proof.Ref)]
+	damaged      *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
+	changed      changeRing
+	released     atomic.Bool // some block has been, since the last pass over the names began
 
 	// Locks are taken in this order. What mu guards is changed only with writing
 	// held too, so either is enough for reading it, and readers never wait for
@@ -193,12 +201,15 @@ type Store struct {
 	filter *bloomFilter
 	shared *recent.Map[sharedID, *sharedValue]
 
+	erased     atomic.Bool                      // some segment may have pruned bytes
 	halfPruned map[proof.BlockID]proof.Revision // as the halfPrunedNotes say
 }
 
 // Open opens the store in dir, creating it if need be.
 func Open(dir string, o Options) (*Store, error) {
-	s, err := OpenOn(disk.New(dir), o)
+	folder := disk.New(dir)
+	folder.NoWrites = o.ReadOnly
+	s, err := OpenOn(folder, o)
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
@@ -207,10 +218,10 @@ func Open(dir string, o Options) (*Store, error) {
 
 // OpenOn opens the store on a medium.
 func OpenOn(medium Medium, o Options) (*Store, error) {
-	s := &Store{maxBytes: o.MaxBytes, keepsSpare: o.KeepsSpare, logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
+	s := &Store{maxBytes: o.MaxBytes, readOnly: o.ReadOnly, keepsSpare: o.KeepsSpare && !o.ReadOnly, stopped: make(chan struct{}), logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
 	s.medium = timedMedium{medium, &s.calls}
 	s.damaged = recent.New[proof.BlockID, proof.Revision](2 * maxLost)
-	if err := s.load(nil, o.Reached); err != nil {
+	if err := s.load(nil, o); err != nil {
 		return nil, errors.Join(err, medium.Close())
 	}
 	return s, nil
@@ -239,7 +250,7 @@ func (s *Store) Disown() error {
 }
 
 // Sync makes durable every change made before the call. Concurrent calls share
-// one flush of the disk. Once a flush has failed, the store takes no more changes.
+// one flush of the disk. Once a flush has failed, the store has [Store.Stopped].
 func (s *Store) Sync() error { return s.Changes().Sync() }
 
 // Changes are all that had been made to a store at some moment.
@@ -261,7 +272,7 @@ func (s *Store) Changes() Changes {
 func (c Changes) Sync() error {
 	s := c.store
 	s.mu.RLock()
-	log, err := s.log, s.down
+	log, err := s.log, s.outOfUse()
 	s.mu.RUnlock()
 	if err != nil {
 		return err
@@ -271,7 +282,6 @@ func (c Changes) Sync() error {
 	}
 	if err = log.SyncTo(c.end); err != nil {
 		s.roomy.Store(false)
-		s.recoverFrom(err)
 	}
 	return err
 }
@@ -280,7 +290,7 @@ func (c Changes) Sync() error {
 func (s *Store) Close() error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
-	if err := s.checkpoint(); err != nil && !errors.Is(err, ErrClosed) {
+	if err := s.checkpoint(); err != nil && !errors.Is(err, ErrClosed) && s.Fault() == nil && !s.readOnly {
 		s.logger.Warn("store: the index was not saved, so the next start will be slower", "error", err)
 	}
 	defer s.lockAll()()
@@ -303,13 +313,6 @@ func (s *Store) Usage() Usage {
 	u.Aside = int64(len(s.aside.rows) + len(s.aside.flaws))
 	u.Bytes, u.Collections = s.diskBytes(), maps.Clone(u.Collections)
 	return u
-}
-
-// CollectionBytes returns one collection's part of [Store.Usage], at no cost.
-func (s *Store) CollectionBytes(collection proof.Key) int64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.state.usage.Collections[collection]
 }
 
 // CollectionWeight returns the [Weight] of all of a collection's revisions and pending proposals, at no cost.
@@ -340,13 +343,16 @@ func (s *Store) lockAll() (unlock func()) {
 	}
 }
 
+// outOfUse returns why no call can be answered, for a caller that holds any lock.
+func (s *Store) outOfUse() error { return cmp.Or(s.Fault(), s.down) }
+
 // guarded runs f under a lock. Whatever f made of a failed read of the index is void.
 func guarded[T any](s *Store, lock sync.Locker, f func() (T, error)) (T, error) {
 	lock.Lock()
 	defer lock.Unlock()
 	var zero T
-	if s.down != nil {
-		return zero, s.down
+	if err := s.outOfUse(); err != nil {
+		return zero, err
 	}
 	if err := s.indexErr(); err != nil {
 		return zero, err
@@ -358,17 +364,11 @@ func guarded[T any](s *Store, lock sync.Locker, f func() (T, error)) (T, error) 
 	return result, nil
 }
 
-// indexErr returns the index's failure, with any failed sync that keeps the store from getting over it.
+// indexErr returns the index's failure.
 func (s *Store) indexErr() error {
 	err := s.index.Err()
-	if err == nil {
-		return nil
-	}
 	if errors.Is(err, index.ErrUnreadable) {
-		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
-	}
-	if failed := s.log.Err(); errors.Is(failed, seglog.ErrSync) {
-		err = fmt.Errorf("%w; and %w", err, failed)
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/storage/store/disk"
 	"lanternpost.org/lanternpost/internal/storage/store/index"
@@ -44,44 +45,44 @@ func TestProofTakesTheBytesOfAnEarlierAttempt(t *testing.T) {
 	})
 }
 
-func TestSupersededPendingOutlivesItsRivalForAWhile(t *testing.T) {
+func TestOnlyASupersededProposalExpiresAndOnlyWhenAsked(t *testing.T) {
 	onBoth(t, store.Options{}, func(t *testing.T, w *world, r *rig) {
 		low, high := w.commit("atlas", 1, 10), w.commit("atlas", 3, 10)
 		check(r.AddPending(low.proposal(), low.data))
 		check(r.AddPending(high.proposal(), high.data))
 		check(r.write(w.commit("atlas", 2, 10)))
 		check(r.Maintain(w.Now.Std()))
-		check(r.Maintain(w.Now.Std().Add(9 * time.Minute)))
+		check(r.Maintain(w.Now.Std().Add(time.Hour)))
 		must(r.Bytes(low.Ref()))
 		r.reopen()
-		check(r.Maintain(w.Now.Std().Add(11 * time.Minute)))
+		check(r.Expire(low.Ref()))
+		check(r.Expire(high.Ref()))
 		wantError(t, errorOf(r.Bytes(low.Ref())), store.ErrNotFound)
 		must(r.Bytes(high.Ref()))
 	})
 }
 
-func TestPendingsAreTheHighestOfEarlierTerms(t *testing.T) {
+func TestPendingsAreAllOfEarlierTermsAboveTheNewestProof(t *testing.T) {
 	onBoth(t, store.Options{}, func(t *testing.T, w *world, r *rig) {
 		pend := func(name string, seq uint64) proof.Ref {
 			c := w.commit(name, seq, 10)
 			check(r.AddPending(c.proposal(), c.data))
 			return c.Ref()
 		}
-		pend("a", 1)
 		pend("settled", 1)
 		check(r.write(w.commit("settled", 1, 10)))
-		want := []proof.Ref{pend("a", 2), pend("b", 1), pend("c", 7)}
+		want := []proof.Ref{pend("a", 1), pend("a", 2), pend("b", 1), pend("c", 7)}
 		slices.SortFunc(want, compareRefs)
 		w.cohort = w.Seat(proof.Prefix{})
 		pend("a", 3)
 		pend("late", 1)
 
-		var after proof.BlockID
+		var after proof.Ref
 		for _, ref := range want {
 			page := must(r.Pendings(proof.Prefix{}, after, w.cohort.Charter.Term, 1))
 			equal(t, "the page's length", len(page), 1)
 			equal(t, "the pending proposal", page[0].Ref(), ref)
-			after = ref.Block
+			after = ref
 		}
 		equal(t, "the last page's length", len(must(r.Pendings(proof.Prefix{}, after, w.cohort.Charter.Term, 1))), 0)
 	})
@@ -95,7 +96,7 @@ func TestPendingsAreFoundAmongManySupersededOnes(t *testing.T) {
 			name := fmt.Sprint("block ", block)
 			for seq := range uint64(300) {
 				c := w.commit(name, seq+1, 1)
-				if check(r.AddPending(c.proposal(), c.data)); seq == 299 && block%3 > 0 {
+				if check(r.AddPending(c.proposal(), c.data)); int(seq) >= 300-block%3 {
 					want = append(want, c.Ref())
 				}
 			}
@@ -103,7 +104,7 @@ func TestPendingsAreFoundAmongManySupersededOnes(t *testing.T) {
 		}
 		slices.SortFunc(want, compareRefs)
 		for limit := range len(want) + 2 {
-			page := must(r.Pendings(proof.Prefix{}, proof.BlockID{}, w.cohort.Charter.Term+1, limit))
+			page := must(r.Pendings(proof.Prefix{}, proof.Ref{}, w.cohort.Charter.Term+1, limit))
 			equal(t, "the page's length", len(page), min(cmp.Or(limit, len(want)), len(want)))
 			for i := range page {
 				equal(t, "the pending proposal", page[i].Ref(), want[i])
@@ -180,6 +181,7 @@ func TestDeletedNoteNeverComesBack(t *testing.T) {
 }
 
 func TestReadersAndWritersSeeNoEffectOfUpkeep(t *testing.T) {
+	slow.EvenIfShort(t)
 	onBoth(t, store.Options{MaxBytes: 8 << 20}, func(t *testing.T, w *world, r *rig) {
 		var writers, upkeep sync.WaitGroup
 		id, done := r.ID(), make(chan struct{})

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/storage/store"
 )
 
@@ -42,6 +43,7 @@ func onTmpfs(t *testing.T, size int, test func(dir string)) {
 
 // Pebble, which the disk in memory leaves out, is at its worst on a full disk.
 func TestReallyFullDiskServesRestartsAndRecovers(t *testing.T) {
+	slow.EvenIfShort(t)
 	const size = 16 << 20
 	onTmpfs(t, size, func(dir string) {
 		w, r := newWorld(), &rig{t: t, dir: filepath.Join(dir, "store")}

@@ -23,6 +23,7 @@ type packedTop struct {
 	hash                              proof.Hash
 	size                              uint32
 	held, stamped, unanchored, forked bool
+	durable                           bool // the proof has been seen to be synced
 }
 
 func (t *tops) get(block proof.BlockID) (Top, bool) {
@@ -42,12 +43,30 @@ func (t *tops) set(block proof.BlockID, top Top) {
 		delete(t.known, block)
 		return
 	}
-	t.known[block] = packedTop{e.Revision, e.Hash, e.Size, e.Held, e.Stamped, e.Unanchored, top.Forked}
+	t.known[block] = packedTop{e.Revision, e.Hash, e.Size, e.Held, e.Stamped, e.Unanchored, top.Forked, false}
 	if len(t.known) > maxTops {
 		for anyOne := range t.known {
 			delete(t.known, anyOne)
 			break
 		}
+	}
+}
+
+// isDurable reports whether ref is its block's newest revision, and has been marked.
+func (t *tops) isDurable(ref proof.Ref) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.known[ref.Block]
+	return p.durable && p.hash == ref.Hash
+}
+
+// markDurable remembers that a revision's proof is synced, until its block next changes.
+func (t *tops) markDurable(ref proof.Ref) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p, ok := t.known[ref.Block]; ok && p.hash == ref.Hash {
+		p.durable = true
+		t.known[ref.Block] = p
 	}
 }
 

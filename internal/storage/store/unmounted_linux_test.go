@@ -8,24 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/mounts"
 	"lanternpost.org/lanternpost/internal/storage/store"
+	"lanternpost.org/lanternpost/internal/storage/store/seglog"
 )
 
-func TestAStoreWaitsForItsUnmountedDisk(t *testing.T) {
-	unmountAStore(t, func(bool) {})
-}
-
+// A running store gets the same disk again, and then an empty one.
 func TestAStoreKeepsItsIDWhenItsDiskIsMountedAgain(t *testing.T) {
-	if knownbug.Open(t, "store-820", "the id's survival on the same disk") {
-		return
-	}
-	unmountAStore(t, func(keptID bool) { equal(t, "the id's survival on the same disk", keptID, true) })
-}
-
-// unmountAStore gives a running store the same disk again, calls back, and then gives it an empty one.
-func unmountAStore(t *testing.T, back func(keptID bool)) {
 	onTmpfs(t, 64<<20, func(dir string) {
 		for _, below := range []string{"", "peer/store"} {
 			disk, point := must(os.MkdirTemp(dir, "")), must(os.MkdirTemp(dir, ""))
@@ -47,14 +36,13 @@ func unmountAStore(t *testing.T, back func(keptID bool)) {
 				equal(t, "the health", r.Health(), store.Unreadable)
 				equal(t, "files in the bare mount point", len(must(os.ReadDir(point))), 0)
 				check(syscall.Mount(disk, point, "", syscall.MS_BIND, ""))
-				now = now.Add(time.Hour)
-				check(r.Maintain(now))
+				r.startAnew()
 				equal(t, "the health", r.Health(), store.Sound)
 				check(r.write(w.commit(name, 9, 10)))
 				check(r.Sync())
 			}
 			unmountAndMount(disk, "same")
-			back(r.ID() == id)
+			equal(t, "the id's survival on the same disk", r.ID() == id, true)
 			r.mustHave(kept)
 			unmountAndMount(must(os.MkdirTemp(dir, "")), "empty")
 			equal(t, "the id's survival on an empty disk", r.ID() == id, false)
@@ -65,9 +53,6 @@ func unmountAStore(t *testing.T, back func(keptID bool)) {
 
 // To a store, the files of a disk that has been mounted again are copies.
 func TestAStoreThatIsReplacedByAWholeCopyKeepsItsID(t *testing.T) {
-	if knownbug.Open(t, "store-820", "the id's survival in a whole copy") {
-		return
-	}
 	replaceAnOpenStore(t, "a whole copy")
 }
 
@@ -100,16 +85,18 @@ func replaceAnOpenStore(t *testing.T, replacements ...string) {
 		if by != "a whole copy" {
 			check(r.write(w.commit("later", 1, 10)))
 		}
-		if by == "a copy without a synced write" {
+		if by == "a copy without a synced write" || by == "a longer fork" {
 			check(r.Sync())
 		}
 		check(os.Rename(r.dir, r.dir+".old"))
 		check(os.Rename(replacement, r.dir))
-		check(r.Maintain(w.Now.Std()))
+		wantError(t, r.Maintain(w.Now.Std()), seglog.ErrVanished)
+		r.startAnew()
 		r.mustHave(kept)
-		equal(t, "the id's survival in "+by, r.ID() == id, by == "a whole copy")
+		isWhole := by == "a whole copy" || by == "a copy without a write that awaits its sync"
+		equal(t, "the id's survival in "+by, r.ID() == id, isWhole)
 		r.reopen()
-		equal(t, "the id's survival of a restart in "+by, r.ID() == id, by == "a whole copy")
+		equal(t, "the id's survival of a restart in "+by, r.ID() == id, isWhole)
 	}
 }
 
@@ -123,7 +110,8 @@ func TestAStoreFollowsItsLinkToAnotherDisk(t *testing.T) {
 		check(os.Remove(link))
 		check(os.Symlink(must(os.MkdirTemp(dir, "")), link))
 		check(syscall.Unmount(point, syscall.MNT_DETACH))
-		check(r.Maintain(w.Now.Std()))
+		wantError(t, r.Maintain(w.Now.Std()), seglog.ErrVanished)
+		r.startAnew()
 		check(r.write(w.commit("later", 1, 10)))
 		check(r.Sync())
 		check(r.Close())

@@ -66,15 +66,15 @@ func (r row) parts() []seglog.Extent { return []seglog.Extent{r.record, r.body, 
 // hasBytes reports whether a row is held, and the last read of its bytes has not failed.
 func (s *Store) hasBytes(r row) bool { return r.held() && !s.failed.has(r.body) }
 
-// CannotRead reports whether the last read of some part of a proposal has failed, or a failed sync has dropped one.
+// CannotRead reports whether the last read of some part of a proposal has failed.
 // Whoever tells others that this store holds a copy must ask, since [Entry.Held] says only what the index has.
 func (s *Store) CannotRead(ref proof.Ref) bool {
-	if s.blind.Load() || !s.failed.any() && !s.marked.Load().WasCut() {
-		return s.blind.Load()
+	if blind := s.blind.Load() || s.Fault() != nil; blind || !s.failed.any() {
+		return blind
 	}
 	failed, err := view(s, func() (bool, error) {
 		r, _ := s.either(ref)
-		return s.failed.has(r.parts()...) || slices.ContainsFunc(r.parts(), s.log.Dropped), nil
+		return s.failed.has(r.parts()...), nil
 	})
 	return failed || err != nil
 }

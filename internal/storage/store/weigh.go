@@ -6,17 +6,17 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Weigh returns the total [Weight] of each collection's revisions under a prefix.
-// It reads them all, a page at a time, so that others can use the store meanwhile.
-func (s *Store) Weigh(prefix proof.Prefix) (map[proof.Key]int64, error) {
-	weights := make(map[proof.Key]int64)
-	return weights, s.weigh(weights, revisionSpace, prefix)
+// Weigh returns the total [Weight] of each collection's revisions under a prefix, and the part of that which waits under an order
+// to delete or prune. It reads them all, a page at a time, so that others can use the store meanwhile.
+func (s *Store) Weigh(prefix proof.Prefix) (weights, waiting map[proof.Key]int64, _ error) {
+	weights, waiting = make(map[proof.Key]int64), make(map[proof.Key]int64)
+	return weights, waiting, s.weigh(weights, waiting, revisionSpace, prefix)
 }
 
 // WeighPending is Weigh for pending proposals, and for those that have expired and are not yet pruned.
 func (s *Store) WeighPending(prefix proof.Prefix) (map[proof.Key]int64, error) {
 	weights := make(map[proof.Key]int64)
-	return weights, errors.Join(s.weigh(weights, pendingSpace, prefix), s.weigh(weights, forfeitSpace, prefix))
+	return weights, errors.Join(s.weigh(weights, nil, pendingSpace, prefix), s.weigh(weights, nil, forfeitSpace, prefix))
 }
 
 func (s *Store) weightOf(ks keyspace, value []byte) int64 {
@@ -29,20 +29,41 @@ func (s *Store) weightOf(ks keyspace, value []byte) int64 {
 	return Weight(r.size)
 }
 
-func (s *Store) weigh(weights map[proof.Key]int64, ks keyspace, prefix proof.Prefix) error {
+// orderedBelow returns the revision below which a block is to be erased, by orders that have not been cancelled. In any doubt, it is a lower one.
+func (s *Store) orderedBelow(block proof.BlockID, h *head) (below proof.Revision) {
+	if h.row.exists() && h.row.size == 0 {
+		if p, err := (source{row: h.row, proven: true, log: s.log}).proposal(); err == nil && p.OrdersDelete() {
+			return h.newest.Revision
+		}
+	}
+	for _, hidden := range s.standing(hidingSpace.block(block)) {
+		if hidden.After(below) {
+			below = hidden
+		}
+	}
+	return below
+}
+
+func (s *Store) weigh(weights, waiting map[proof.Key]int64, ks keyspace, prefix proof.Prefix) error {
 	const page = 64
 	type item struct {
 		ref        proof.Ref
 		collection proof.Key
 		weight     int64
+		waits      bool
 	}
+	var ordered proof.Ref // the last block that had older revisions, and its orderedBelow
 	for keys := ks.within(prefix); ; {
 		items, err := view(s, func() (items []item, _ error) {
 			for key, value := range s.index.Walk(keys) {
 				ref := refOf(key)
 				var h head
 				s.decode(s.index.Get(headSpace.key(ref.Block[:])), &h) // past the cache, which is for readers
-				items = append(items, item{ref, h.collection, s.weightOf(ks, value)})
+				older := waiting != nil && h.newest.Revision.After(ref.Revision)
+				if older && ordered.Block != ref.Block {
+					ordered = proof.Ref{Block: ref.Block, Revision: s.orderedBelow(ref.Block, &h)}
+				}
+				items = append(items, item{ref, h.collection, s.weightOf(ks, value), older && ordered.Revision.After(ref.Revision)})
 				if len(items) == page {
 					break
 				}
@@ -50,7 +71,9 @@ func (s *Store) weigh(weights map[proof.Key]int64, ks keyspace, prefix proof.Pre
 			return items, nil
 		})
 		for _, it := range items {
-			tally(weights, it.collection, it.weight)
+			if tally(weights, it.collection, it.weight); it.waits {
+				tally(waiting, it.collection, it.weight)
+			}
 		}
 		if len(items) < page {
 			return err

@@ -30,12 +30,13 @@ const (
 // asked for in order, so a fragment is lost once a later one has come. When nothing comes, only the last few
 // are asked for again, and their arrival shows what else is lost. A wait that was too short therefore costs little.
 type assembly struct {
-	edition uint32
-	data    []byte
-	slots   []slot
-	missing int
-	parity  []byte // nil until it has come
-	began   time.Time
+	edition  uint32
+	data     []byte
+	slots    []slot
+	missing  int
+	parities [maxParities][]byte // each is nil until it has come
+	spare    int                 // how many have
+	began    time.Time
 
 	unasked int   // the first fragment not yet asked for
 	flight  []int // fragments in the order asked; some in the middle may have come

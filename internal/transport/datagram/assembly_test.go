@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -60,19 +61,37 @@ func TestWindowBacksOffToANarrowPath(t *testing.T) {
 	}
 }
 
-func TestParityMendsAnyOneLoss(t *testing.T) {
-	reply := noise(20*fragmentBytes+7, 0)
-	for lost := range fragments(len(reply)) {
-		a := newAssembly(0, len(reply), firstWindow, epoch)
-		a.parity = make([]byte, fragmentBytes)
-		addParity(a.parity, reply)
-		for i, data := range slices.Collect(slices.Chunk(reply, fragmentBytes)) {
-			if i != lost {
-				a.add(i, data, epoch, 0)
-			}
+func TestAnyParitiesMendAsManyLosses(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, count := range []int{2, 7, 21, firstWindow} {
+		reply := noise((count-1)*fragmentBytes+7, 0)
+		parities := paritiesOf(reply, maxParities)
+		if !slices.Equal(parities[0], paritiesOf(reply, 1)[0]) {
+			t.Fatalf("of %d fragments, parity 0 is not the XOR", count)
 		}
-		if a.mend(); a.missing > 0 || !slices.Equal(a.data, reply) {
-			t.Errorf("fragment %d was not made good", lost)
+		for first := range count {
+			choices := [][]int{{0}} // which is all that a clean line gets
+			for losses := 1; losses <= min(maxParities, count-1); losses++ {
+				choices = append(choices, random.Perm(maxParities)[:losses])
+			}
+			for _, chosen := range choices {
+				losses := len(chosen)
+				a := newAssembly(0, len(reply), firstWindow, epoch)
+				others := slices.DeleteFunc(random.Perm(count), func(i int) bool { return i == first })
+				for _, i := range others[losses-1:] {
+					a.add(i, reply[i*fragmentBytes:min((i+1)*fragmentBytes, len(reply))], epoch, 0)
+				}
+				for _, i := range chosen {
+					if a.mend(); a.missing != losses {
+						t.Fatalf("too few parities left %d of %d losses", a.missing, losses)
+					}
+					a.addParity(i, parities[i])
+					a.addParity(i, parities[i])
+				}
+				if a.mend(); a.missing > 0 || !slices.Equal(a.data, reply) {
+					t.Errorf("%d losses among %d fragments were not made good", losses, count)
+				}
+			}
 		}
 	}
 }

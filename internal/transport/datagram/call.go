@@ -22,6 +22,7 @@ type call struct {
 	flying  int       // the fragments that the shared window counts for it
 	reply   *assembly
 	flight  stopwatch
+	unwatch func() bool // stops watching Wanted; may be nil
 
 	trip     flow.RTT  // to the target, as far as it is known
 	asked    time.Time // when the request was sent, retries aside
@@ -31,6 +32,7 @@ type call struct {
 	retries  int       // since the last progress
 	repeated bool      // at the server's demand, since the last progress
 	held     bool      // the server has said that it must wait
+	parity   bool      // the request asked for parities
 	passed   bool      // the request carried the client's pass
 	repeats  int       // at the server's demand, in all
 	editions int       // of the reply, abandoned
@@ -58,6 +60,9 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	call := &call{Request: r, number: c.next, path: p, movedAt: now, seen: c.window.bytes, deadline: flow.NewDeadline(now, r.Timeout)}
 	if c.calls[call.number] = call; !r.Bulk {
 		p.calls++
+	}
+	if r.Wanted != nil && !p.Addr.Addr().IsLoopback() { // where no reply waits for a line
+		call.unwatch = context.AfterFunc(r.Wanted, func() { c.abandon(call) })
 	}
 	if r.Bulk && (len(c.waiting) > 0 || !c.window.admits()) && !c.window.hasPlaceFor(p) {
 		c.Peers.Setbacks.Count(flow.WindowFull)
@@ -172,6 +177,8 @@ func (c *Client) request(call *call, now time.Time) effects {
 			call.window = min(call.window, max(2*c.window.usualPage.fragments(), minWindow))
 		}
 		call.trip = c.Peers.RoundTrip(call.path.ID)
+		// On a line that our own calls have filled, parities would cost more time than they save.
+		call.parity = call.Long && call.window > minWindow && len(c.waiting) == 0
 		if p := call.path; p.timed.IsZero() && len(p.untimed) < maxUntimed {
 			p.untimed = append(p.untimed, call)
 		}
@@ -179,19 +186,22 @@ func (c *Client) request(call *call, now time.Time) effects {
 	want := []span{{0, call.window}}
 	if call.reply != nil {
 		want = call.reply.tail(now)
-	} else if call.Long && call.window > minWindow {
+	} else if call.parity {
 		want = append(want, paritySpan)
 	}
 	call.since = now
 	c.expect(call, now)
-	return c.ask(call, want, call.Body)
+	e := c.ask(call, want, call.Body)
+	// A full line loses packets too, and there a copy would do harm.
+	e.twice = call.Urgent && len(e.packet) <= packetBytes/2 && len(c.waiting) == 0 && c.window.queueing == 0 && call.retries <= 1 && c.loss.towards(e.to) > 0
+	return e
 }
 
 func (c *Client) ask(call *call, want []span, body []byte) effects {
 	p := call.path
 	a := ask{call: call.number, cookie: p.cookie, want: want, request: body}
 	stranger := call.Long && body != nil && !p.hasCookie(call.started)
-	if call.passed = stranger && len(c.pass) > 0 && len(body)+len(c.pass)+2 <= MaxRequestBytes; call.passed {
+	if call.passed = body != nil && !p.hasCookie(call.started) && len(c.pass) > 0 && len(body)+len(c.pass)+2 <= MaxRequestBytes; call.passed {
 		a.pass = c.pass
 	}
 	if want == nil && body == nil {
@@ -210,6 +220,8 @@ func (c *Client) due(call *call) time.Time {
 		return call.deadline.At()
 	case call.started.IsZero():
 		return call.since.Add(maxRetryDelay)
+	case call.Patient && call.reply == nil && call.path.state == up:
+		return call.since.Add(max(call.Timeout/8<<min(call.retries, 1), retryDelay(call.trip, call.retries, call.Timeout)))
 	case call.reply != nil && call.retries == 0:
 		return c.behindQueue(call, lossDelay(call.trip, call.reply.arriving), 2*c.window.queueing)
 	}
@@ -269,6 +281,9 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	case a.kind == parity:
 		return c.mend(call, a, now)
 	case a.kind == wait:
+		if held := flow.NewDeadline(call.started, heldTimeout); call.Bulk && held.At().After(call.deadline.At()) {
+			call.deadline = held
+		}
 		call.repeated, call.held = false, true
 		c.reckon(call)
 		return effects{}
@@ -349,8 +364,8 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	c.window.bytes += len(a.data)
 	if s := &r.slots[a.index]; !s.have {
 		inFirstFlight := s.order > 0 && s.order <= r.first
-		if inFirstFlight && call.retries == 0 {
-			call.flight.arrived(now)
+		if inFirstFlight && call.retries == 0 || inFirstFlight && call.flight.fragments == 0 {
+			call.flight.arrived(now, a.index)
 		}
 		if s.order > 0 && !s.repeated && call.retries == 0 && !(inFirstFlight && call.held) {
 			c.window.measure(r.age(a.index, now) - call.trip.Least)
@@ -366,14 +381,15 @@ func (c *Client) gather(call *call, a answer, more bool, now time.Time) effects 
 	return c.proceed(call, more, now)
 }
 
-// mend takes the parity of a reply that has begun to come. It is the last of its flight.
+// mend takes a parity of a reply that has begun to come. Parity 0 is the last of its flight.
 func (c *Client) mend(call *call, a answer, now time.Time) effects {
 	r := call.reply
 	if r == nil || r.edition != a.edition || len(r.data) != a.length {
 		return effects{}
 	}
-	r.parity = slices.Clone(a.data)
-	r.giveUp(r.first)
+	if r.addParity(a.index, a.data); a.index == 0 {
+		r.giveUp(r.first)
+	}
 	return c.proceed(call, false, now)
 }
 
@@ -388,7 +404,7 @@ func (c *Client) proceed(call *call, more bool, now time.Time) (e effects) {
 		return e
 	case call.abandoned():
 		return c.end(call, nil, context.Canceled)
-	case !r.short():
+	case !r.short() && !(call.parity && r.awaitsParity()):
 		losses := len(r.lost)
 		if want := r.next(c.share(call), now); want != nil {
 			// To lose one of a few stragglers again would cost another round trip, and a second copy costs next to nothing.
@@ -463,8 +479,14 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 		c.timer.Stop()
 		c.window.usualPage = firstGuess() // the next list may be of any length
 	}
+	if call.unwatch != nil {
+		call.unwatch()
+	}
+	if call.flight.fragments > 0 {
+		c.loss.note(call.flight.report(call.asked, 0))
+	}
 	c.window.count(call.path, -call.flying)
-	if r := call.reply; r != nil && !r.short() || r == nil && call.held && reply == nil {
+	if r := call.reply; r != nil && !r.short() || r == nil && reply == nil && (call.held || call.abandoned() && !call.started.IsZero()) {
 		e = c.ask(call, nil, nil) // lets the server drop the reply, or not send it
 	}
 	e.done, e.reply, e.err = call.Done, reply, err

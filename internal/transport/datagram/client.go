@@ -33,6 +33,9 @@ const (
 	maxRepeats = 16
 	// maxStarved is how many retries in a row, about 15 s of them, may be put down to our own line.
 	maxStarved = 20
+	// A short timeout is for finding out that a target is dead. One that says that the bytes must wait is alive,
+	// and has heldTimeout from the call's start, however often it says so. That covers its own queue and its source's.
+	heldTimeout = 4 * time.Second
 	// Timers are served in batches, up to timerSlack late.
 	timerSlack = 5 * time.Millisecond
 	// ReportEvery is the least time between two reports of one call's progress.
@@ -46,6 +49,7 @@ type Request struct {
 	Long    bool          // the reply may be several times the size of Body
 	Bulk    bool          // the reply may bring a block's bytes, so the call waits for room in the window
 	Page    bool          // with Bulk, the reply is a page of a list, whose length has nothing to do with a block's
+	Urgent  bool          // somebody is waiting, so on a lossy line a short request is sent twice
 	Timeout time.Duration // without progress: see [flow.Deadline]
 	// Wanted, if set, ends when the reply is no longer wanted. The call then soon ends with [context.Canceled].
 	Wanted context.Context
@@ -56,6 +60,9 @@ type Request struct {
 	// Trial, if set, is called when nothing at all answers. It is to try the target by stream, and call [Client.Bypassed] if that works.
 	// The call goes on meanwhile. It must not block, and must call over once, however the try ends.
 	Trial func(over func())
+	// Patient has the request repeated later and less often. It is for one that a whole network sends to the same node,
+	// where a second's queue would otherwise bring four times the packets, and so never end.
+	Patient bool
 
 	ping bool // see [Client.Ping]
 }
@@ -77,6 +84,7 @@ type Client struct {
 	waiting []*call // for room in the window, oldest first
 	window  sharedWindow
 	silence silence
+	loss    lossMeter
 	heard   time.Time // when anybody last answered
 	timer   *time.Timer
 	alarm   time.Time // when it fires; zero if it is not set
@@ -91,18 +99,23 @@ func NewClient(keys *Keyring) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{
-		Peers: flow.NewPeers(keys.limit), keys: keys, socket: s, paths: recent.New[Target, *path](keys.limit), stopped: make(chan struct{}),
-		calls: make(map[uint64]*call), next: randomUint64(), window: newSharedWindow(s.capacity),
-	}
-	c.timer = time.AfterFunc(maxRetryDelay, c.tick)
-	c.timer.Stop() // the first call sets it, and until then Peers may be replaced
+	c := clientOn(keys, s)
 	s.refused = c.refused
 	go func() {
 		defer close(c.stopped)
 		s.receive(c.receive)
 	}()
 	return c, nil
+}
+
+func clientOn(keys *Keyring, s *socket) *Client {
+	c := &Client{
+		Peers: flow.NewPeers(keys.limit), keys: keys, socket: s, paths: recent.New[Target, *path](keys.limit), stopped: make(chan struct{}),
+		calls: make(map[uint64]*call), next: randomUint64(), window: newSharedWindow(s.capacity),
+	}
+	c.timer = time.AfterFunc(maxRetryDelay, c.tick)
+	c.timer.Stop() // the first call sets it, and until then Peers may be replaced
+	return c
 }
 
 // Close ends the calls in progress with [net.ErrClosed].
@@ -241,6 +254,18 @@ func (c *Client) tick() {
 		todo = append(todo, c.look(call, now))
 	}
 	todo = append(todo, c.admit(now)...)
+	c.mu.Unlock()
+	c.apply(todo...)
+}
+
+// abandon ends a call whose reply is no longer wanted, so that the target drops what it has yet to send.
+func (c *Client) abandon(call *call) {
+	var todo []effects
+	c.mu.Lock()
+	if c.calls[call.number] == call {
+		todo = append(todo, c.end(call, nil, context.Canceled))
+		todo = append(todo, c.admit(time.Now())...)
+	}
 	c.mu.Unlock()
 	c.apply(todo...)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/ports"
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -150,6 +151,7 @@ func TestAClientIsBackloggedForAsLongAsCallsWaitForItsWindow(t *testing.T) {
 }
 
 func TestRepliesSurviveABadNetwork(t *testing.T) {
+	slow.EvenIfShort(t)
 	_, server := listen(t, newKeys(), loopback, sized)
 	random := rand.New(rand.NewPCG(1, 2))
 	var held [][]byte
@@ -263,6 +265,7 @@ func TestOnlyTheKeysHolderCanAnswer(t *testing.T) {
 }
 
 func TestACallerReportsTheQueueOnTheWayAndNotTheTimeThatItWasHeld(t *testing.T) {
+	slow.EvenIfShort(t)
 	const held, queued = 3 * time.Second, 50 * time.Millisecond
 	keys, flights := newKeys(), make(chan flow.Flight, 1)
 	s, err := Listen(keys, loopback, Host{
@@ -383,6 +386,7 @@ func TestUnverifiedAskIsNotAmplified(t *testing.T) {
 }
 
 func TestAbandonedReplyIsReleased(t *testing.T) {
+	slow.EvenIfShort(t)
 	released := make(chan bool, 2)
 	_, server := listen(t, newKeys(), loopback, func(c *Call) {
 		c.Reply(noise(1<<20, 0), func(bool) { released <- c.Verified })
@@ -408,8 +412,7 @@ func TestParityComesOnlyWhenAskedForAndVerified(t *testing.T) {
 		t.Fatalf("an unverified ask drew %d answers", len(answers))
 	}
 	a.cookie = answers[0].cookie
-	sum := make([]byte, fragmentBytes)
-	addParity(sum, noise(length, 0))
+	sum := paritiesOf(noise(length, 0), 1)[0]
 	if answers, _ = s.exchange(a, false); len(answers) != 21 || answers[20].kind != parity || !bytes.Equal(answers[20].data, sum) {
 		t.Fatalf("%d answers, want 20 and their parity", len(answers))
 	}

@@ -22,7 +22,7 @@ type Keyring struct {
 	self    proof.Key
 	scalar  []byte
 	limit   int
-	pairs   *recent.Map[proof.Key, cipher.AEAD]
+	pairs   keyCache
 
 	// A pair's key outlives the process, so nonces count up from a point drawn
 	// afresh among 2^96. Two runs clash only if their ranges overlap.
@@ -30,7 +30,33 @@ type Keyring struct {
 	nonce       atomic.Uint64
 }
 
-// NewKeyring returns a keyring that remembers at most limit others.
+// A keyCache keeps the keys of admitted callers apart, so that no number of strangers can push them out.
+type keyCache struct {
+	admitted, others *recent.Map[proof.Key, cipher.AEAD]
+}
+
+func (c keyCache) Get(id proof.Key) (cipher.AEAD, bool) {
+	if pair, ok := c.admitted.Get(id); ok {
+		return pair, true
+	}
+	return c.others.Get(id)
+}
+
+// Keep is Put for an admitted caller.
+func (c keyCache) Keep(id proof.Key, pair cipher.AEAD) { c.admitted.Put(id, pair) }
+
+func (c keyCache) Put(id proof.Key, pair cipher.AEAD) {
+	if _, kept := c.admitted.Get(id); !kept {
+		c.others.Put(id, pair)
+	}
+}
+
+func (c keyCache) Delete(id proof.Key) {
+	c.admitted.Delete(id)
+	c.others.Delete(id)
+}
+
+// NewKeyring returns a keyring that remembers at least limit admitted callers, and at most limit others.
 // Its keys are for one network, so no packet can be replayed to the same node in another.
 func NewKeyring(network proof.Hash, identity proof.Secret, limit int) *Keyring {
 	seed := identity.Seed()
@@ -39,7 +65,7 @@ func NewKeyring(network proof.Hash, identity proof.Secret, limit int) *Keyring {
 		self:    identity.Key(),
 		scalar:  x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])),
 		limit:   limit,
-		pairs:   recent.New[proof.Key, cipher.AEAD](limit),
+		pairs:   keyCache{recent.New[proof.Key, cipher.AEAD](2 * limit), recent.New[proof.Key, cipher.AEAD](limit)},
 	}
 	rand.Read(k.noncePrefix[:])
 	k.nonce.Store(randomUint64())

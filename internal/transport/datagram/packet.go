@@ -66,6 +66,7 @@ type ask struct {
 	pass    []byte // in one with a request
 	report  report // in one that ends a call
 	bytes   int    // of the packet that brought it
+	tag     uint64 // the end of that packet
 }
 
 type answerKind byte
@@ -169,7 +170,7 @@ func parseAnswer(b []byte) (a answer, ok bool) {
 	case again, wait:
 		return a, true
 	case parity:
-		return a, hasParity(fragments(a.length)) && len(a.data) == fragmentBytes
+		return a, hasParity(fragments(a.length)) && a.index < maxParities && len(a.data) == fragmentBytes
 	}
 	return a, a.index < fragments(a.length) && len(a.data) == min(fragmentBytes, a.length-a.index*fragmentBytes)
 }

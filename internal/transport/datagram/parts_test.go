@@ -5,9 +5,12 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
 func TestALongRequestArrivesWholeAndOnlyFromAVerifiedCaller(t *testing.T) {
+	slow.EvenIfShort(t)
 	_, server := listen(t, newKeys(), loopback, func(c *Call) {
 		if len(c.Request) > MaxRequestBytes && !c.Verified {
 			t.Error("the parts of an unverified request were kept")

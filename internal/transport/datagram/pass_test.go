@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/slow"
 	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -102,6 +103,7 @@ func TestAReplyThatIsNoLongerWantedIsNotSent(t *testing.T) {
 
 // An ask may name the parity in each of its spans. All of those packets must count against what a pass lets be sent.
 func TestRepeatedParitiesCountAgainstAPass(t *testing.T) {
+	slow.EvenIfShort(t)
 	keys, bearer := newKeys(), newKeys()
 	s, err := Listen(keys, loopback, Host{
 		Handle: sized, Knows: func(proof.Key) bool { return false }, Counters: new(flow.Counters),

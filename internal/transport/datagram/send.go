@@ -6,33 +6,28 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 )
 
-// A whole flight at once would overflow the router of a narrow line, so a server paces it.
-const (
-	// burstTime is how much of the line's time a reply may take at once. Routers hold 50 ms and more.
-	burstTime = 15 * time.Millisecond
-	// The rest leaves at pacingGain times the line's rate. That keeps the line busy, so
-	// the caller's report shows its true speed, while only a third of the flight has to queue.
-	pacingGain = 1.5
-	// turnPackets is the most that one turn at the uplink is for: a usual first flight, with its parity.
-	turnPackets = firstWindow + 1
-)
+// turnPackets is the most that one turn at the uplink is for: a usual first flight, with its parities.
+const turnPackets = firstWindow + maxParities
 
 // WholeBytes is the longest reply that is sent whole and at once, with no turn asked for.
 const WholeBytes = minWindow * fragmentBytes
 
+// FlightBytes is the longest reply that a usual first flight carries.
+const FlightBytes = firstWindow * fragmentBytes
+
 // send sends fragments, in the order asked. Any that the socket drops will be asked for again.
 func (c *Call) send(want []span) {
 	count, idle := fragments(len(c.reply)), len(c.queue) == 0
-	parityDue := hasParity(count) // once for each ask, however often that names it
+	parityDue := c.redundancy > 0 // once for each ask, however often that names them
 	for _, w := range want {
-		if w == paritySpan && parityDue && c.credit > 0 {
-			c.queue, c.credit, parityDue = append(c.queue, w), c.credit-1, false
+		if w == paritySpan && parityDue && c.credit >= c.redundancy {
+			c.queue, c.credit, parityDue = append(c.queue, span{w.first, c.redundancy}), c.credit-c.redundancy, false
 		} else if w.count = min(w.count, count-w.first, c.credit); w.count > 0 {
 			c.queue, c.credit = append(c.queue, w), c.credit-w.count
 		}
 	}
 	if idle && len(c.queue) > 0 {
-		c.pace()
+		c.pace(false)
 	}
 }
 
@@ -55,12 +50,13 @@ func (c *Call) takeTurn() bool {
 		defer c.mu.Unlock()
 		if c.inLine = false; !granted || len(c.queue) == 0 {
 			c.queue = nil // the caller will ask again
+			c.dropIfUnkept()
 			return
 		}
 		if c.granted = packets; c.sent == 0 {
-			c.began, c.held = time.Now(), true
+			c.held = true
 		}
-		c.pace()
+		c.pace(false)
 	})
 	if !c.inLine {
 		c.granted = packets
@@ -68,53 +64,74 @@ func (c *Call) takeTurn() bool {
 	return !c.inLine
 }
 
-// pace sends a burst from the queue, and sees to the next.
-func (c *Call) pace() {
-	if !c.takeTurn() {
-		return
-	}
-	burst, rate := maxWindow, 0.0
-	if c.server.host.Rate != nil && fragments(len(c.reply)) > minWindow {
-		rate = c.server.host.Rate(time.Now())
-	}
-	if rate > 0 {
-		burst = max(int(rate*burstTime.Seconds())/wireBytes, 1)
-	}
-	burst = min(burst, c.granted)
-	if c.transmit(burst); len(c.queue) == 0 {
-		return
-	}
-	var pause time.Duration
-	if rate > 0 {
-		pause = time.Duration(float64(burst*wireBytes) / (pacingGain * rate) * float64(time.Second))
-	}
-	time.AfterFunc(pause, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if len(c.queue) > 0 {
-			c.pace()
+// pace sends what may leave of the queue, and sees to the rest.
+func (c *Call) pace(resumed bool) {
+	for len(c.queue) > 0 && c.takeTurn() {
+		allowed := c.granted
+		if fragments(len(c.reply)) > minWindow {
+			allowed = c.server.pacer.allow(c, c.granted, resumed)
 		}
-	})
+		if allowed > 0 {
+			c.transmit(allowed)
+		}
+		if resumed = false; c.granted > 0 {
+			return
+		}
+	}
+	c.dropIfUnkept()
+}
+
+func (c *Call) dropIfUnkept() {
+	if c.Unkept && c.reply != nil && len(c.queue) == 0 && fragments(len(c.reply)) > minWindow {
+		c.drop(true)
+	}
+}
+
+// paced is called when the pacer has room for more of the call's packets.
+func (c *Call) paced() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pace(true)
+}
+
+// sendWhole sends a short reply. On a lossy line one more packet follows, if there is room: a parity, or a copy of the only fragment.
+func (c *Call) sendWhole(count int, loss float64) {
+	want, extra, spare := []span{{0, count}}, min(len(c.reply), fragmentBytes)+answerOverhead, c.server.host.Spare
+	if loss > 0 && c.mayDraw(len(c.reply)+count*answerOverhead+extra, 1) && (spare == nil || spare(extra)) {
+		if want = append(want, span{0, 1}); count > 1 {
+			want[1], c.redundancy = paritySpan, 1
+		}
+	}
+	c.credit = count + 1
+	c.send(want)
 }
 
 // transmit sends up to so many packets from the queue.
 func (c *Call) transmit(packets int) {
 	s, sent, bytes := c.server, 0, 0
 	a := answer{cookie: c.cookie(), edition: c.edition, length: len(c.reply)}
-	room := min(fragments(len(c.reply)), maxBatch) * packetBytes
+	if c.sent == 0 {
+		c.began = time.Now()
+	} else if c.sent < covered(c.want, fragments(len(c.reply))) {
+		c.between += int(s.sentBytes.Load() - c.sentBytes)
+	}
+	room := min(packets, maxBatch) * packetBytes
 	batch := pool.Get(room)[:0]
 	defer pool.Put(batch)
 	for ; len(c.queue) > 0 && sent < packets; sent++ {
 		w := &c.queue[0]
-		if *w == paritySpan {
-			a.kind, a.index, a.data = parity, 0, make([]byte, fragmentBytes)
-			addParity(a.data, c.reply)
+		if w.first == paritySpan.first {
+			if c.parities == nil {
+				c.parities = paritiesOf(c.reply, c.redundancy)
+			}
+			a.kind, a.index, a.data = parity, w.count-1, c.parities[w.count-1]
 		} else {
 			a.kind, a.index, a.data = fragment, w.first, c.reply[w.first*fragmentBytes:min((w.first+1)*fragmentBytes, a.length)]
 			c.sent++
+			w.first++
 		}
 		bytes += len(a.data)
-		if w.first, w.count = w.first+1, w.count-1; w.count == 0 {
+		if w.count--; w.count == 0 {
 			c.queue = c.queue[1:]
 		}
 		// All the packets of a batch must be full, but for the last.
@@ -126,6 +143,7 @@ func (c *Call) transmit(packets int) {
 	if len(batch) > 0 {
 		s.socket.send(c.key.addr, batch)
 	}
+	c.sentBytes = s.sentBytes.Add(int64(bytes + sent*(wireBytes-fragmentBytes)))
 	if c.granted -= sent; c.Moved != nil {
 		c.Moved(bytes)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -27,6 +28,8 @@ const (
 	// Anybody can make a server derive a key, so that gets a part of one core.
 	derivationsPerSecond = 5000
 	derivationsAtOnce    = 500
+	// An admitted node's key is derived once. A steward that restarts must meet 100,000 before it takes any for silent, which is in 10 s.
+	knownDerivationsPerSecond = 12_500
 	// maxLate is twice as many requests as a socket holds.
 	maxLate = 8192
 	// maxOverdrawn need only cover the round trip in which a caller asks again.
@@ -45,6 +48,10 @@ type Server struct {
 	overdrawn        *recent.Map[callKey, uint32]    // the editions of replies whose callers have drawn all their credit
 	passes           *passOffice
 	partials         partials
+	pacer            pacer
+	loss             lossMeter // as callers report it
+	twins            twins
+	sentBytes        atomic.Int64 // of all replies, on the wire
 	stopped          chan struct{}
 
 	mu       sync.Mutex
@@ -73,32 +80,40 @@ type Call struct {
 	Arrived time.Time
 	// Moved, if the handler sets it, is told of the bytes of the reply as they are sent.
 	Moved func(bytes int)
+	// Unkept, if the handler sets it, has a long reply dropped once its first flight has left. A caller who needs more has it made again.
+	Unkept bool
 	// Turn, if the handler sets it, is asked before any part of a long reply leaves, however often that has been sent before.
 	// It reports whether so many bytes may leave now. If not, it calls later once, from another goroutine, with whether they then may.
 	Turn func(bytes int, later func(granted bool)) (now bool)
 
 	server *Server
 	key    callKey
+	tag    uint64 // see [twins]
 	pair   cipher.AEAD
 
 	// mu is held while sending, so that fragments leave in the order asked.
-	mu        sync.Mutex
-	want      []span
-	allowance int    // bytes that may be sent, until an ask is verified; then zero
-	reply     []byte // nil until there is one, and once it is dropped
-	queue     []span // what has been asked for and has yet to leave
-	edition   uint32
-	release   func(collected bool)
-	credit    int // fragments that may still be sent
-	sent      int
-	drawn     bool // its caller drew the whole reply in the call before, and wants only what was lost
-	granted   int  // packets that may leave before the next turn
-	inLine    bool // it is waiting for that
-	expires   time.Time
-	latest    time.Time
+	mu         sync.Mutex
+	want       []span
+	allowance  int    // bytes that may be sent, until an ask is verified; then zero
+	reply      []byte // nil until there is one, and once it is dropped
+	queue      []span // what has been asked for and has yet to leave
+	edition    uint32
+	redundancy int      // how many parities the reply has
+	parities   [][]byte // nil until one is sent
+	release    func(collected bool)
+	credit     int // fragments that may still be sent
+	sent       int
+	drawn      bool // its caller drew the whole reply in the call before, and wants only what was lost
+	granted    int  // packets that may leave before the next turn
+	inLine     bool // it is waiting for that
+	expires    time.Time
+	latest     time.Time
 
 	began time.Time // when the first flight left
 	held  bool
+	// The line carries other replies between the packets of the first flight, and its time is theirs too.
+	between   int
+	sentBytes int64 // the server's count, when this call last sent any
 }
 
 // Addr returns where the request came from, which is known to be true only if it is Verified.
@@ -112,6 +127,8 @@ type Host struct {
 	Counters *flow.Counters
 	// Rate, if set, returns the bytes a second to which the uplink is held, or zero.
 	Rate func(time.Time) float64
+	// Spare, if set, reports whether the uplink has room for so many bytes that only guard against loss, and if so charges for them.
+	Spare func(bytes int) bool
 	// Honours, if set, checks a pass: the word of others that a caller receives what is sent to an address.
 	// It returns until when that holds, or the zero time.
 	Honours func(caller proof.Key, at netip.Addr, pass []byte) time.Time
@@ -126,8 +143,9 @@ func Listen(keys *Keyring, addr netip.AddrPort, host Host) (*Server, error) {
 	s := &Server{
 		keys: keys, socket: socket, host: host, cookies: newCookieSigner(), editions: maphash.MakeSeed(),
 		strangers: flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
-		known:     flow.NewFairBucket(derivationsPerSecond, derivationsAtOnce),
+		known:     flow.NewFairBucket(knownDerivationsPerSecond, derivationsAtOnce),
 		passes:    newPassOffice(),
+		pacer:     pacer{rate: host.Rate},
 		late:      recent.New[callKey, time.Time](maxLate),
 		overdrawn: recent.New[callKey, uint32](maxOverdrawn),
 		partials:  partials{recent.New[callKey, *[maxParts][]byte](maxPartial)},
@@ -154,7 +172,9 @@ func (s *Server) receive(d delivery) {
 		if !ok {
 			return
 		}
-		s.answer(d, from, pair, a)
+		if len(a.request) == 0 || !s.twins.second(a.tag) {
+			s.answer(d, from, pair, a)
+		}
 	}
 }
 
@@ -196,7 +216,7 @@ func (s *Server) answer(d delivery, from proof.Key, pair cipher.AEAD, a ask) {
 		}
 		c = &Call{
 			From: from, Request: a.request, Verified: verified, Vouched: vouched, Arrived: now.Add(-d.age(now)),
-			server: s, key: key, pair: pair, want: a.want, allowance: allowance,
+			server: s, key: key, tag: a.tag, pair: pair, want: a.want, allowance: allowance,
 		}
 		if len(a.request) > 0 {
 			s.calls[key] = c
@@ -242,7 +262,7 @@ func (s *Server) open(ip netip.Addr, packet []byte) (from proof.Key, pair cipher
 		}
 		// Anybody can name a known node, but that must not use up its ration.
 		if pair, _ = s.keys.derive(from); pair != nil && account.Known {
-			s.keys.pairs.Put(from, pair)
+			s.keys.pairs.Keep(from, pair)
 		}
 	}
 	var body []byte
@@ -258,7 +278,7 @@ func (s *Server) open(ip netip.Addr, packet []byte) (from proof.Key, pair cipher
 		s.keys.pairs.Put(from, pair) // only now, so that noise evicts nobody
 	}
 	a, ok = parseAsk(body)
-	a.bytes = len(packet)
+	a.bytes, a.tag = len(packet), be.Uint64(packet[len(packet)-8:])
 	return from, pair, a, ok
 }
 
@@ -278,6 +298,7 @@ func (c *Call) Disown() {
 	// Otherwise a copy of the junk would pass for an honest repetition, never reach the handler, and leave the key in place.
 	s.forget(c)
 	s.late.Delete(c.key)
+	s.twins.forget(c.tag)
 	s.host.Counters.Count(flow.Junk)
 	ration, account := s.rationOf(c.From, c.key.addr.Addr())
 	ration.Penalize(time.Now(), account)
@@ -306,8 +327,11 @@ func (c *Call) Hold() {
 func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	count := fragments(len(reply))
-	if c.allowance > 0 && len(reply)+count*answerOverhead > c.allowance && !(c.Vouched && c.server.passes.lend(c.key.addr.Addr(), c.firstFlight(count))) {
+	count, loss := fragments(len(reply)), c.server.loss.towards(c.key.addr)
+	if count > minWindow && hasParity(count) {
+		c.redundancy = max(paritiesFor(count, loss), 1)
+	}
+	if !c.mayDraw(len(reply)+count*answerOverhead, c.firstFlight(count)) {
 		release(true)
 		c.Challenge()
 		return
@@ -315,8 +339,8 @@ func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	c.edition = uint32(maphash.Bytes(c.server.editions, reply))
 	if count <= minWindow {
 		c.server.forget(c) // first, or a repeated ask could find it and be left waiting
-		c.reply, c.release, c.credit = reply, release, count
-		c.send([]span{{0, count}})
+		c.reply, c.release = reply, release
+		c.sendWhole(count, loss)
 		c.drop(true)
 		return
 	}
@@ -331,7 +355,15 @@ func (c *Call) Reply(reply []byte, release func(collected bool)) {
 	c.server.sweepLater()
 	if c.send(c.want); len(c.want) == 0 { // the caller has given up
 		c.drop(true)
+	} else if c.Unkept {
+		c.credit = 0
+		c.dropIfUnkept()
 	}
+}
+
+// mayDraw reports whether the caller may be sent so many bytes in all, or else so many more packets on the strength of its pass.
+func (c *Call) mayDraw(bytes, packets int) bool {
+	return c.allowance == 0 || bytes <= c.allowance || c.Vouched && c.server.passes.lend(c.key.addr.Addr(), packets)
 }
 
 // firstFlight returns how many packets leave at once for a reply of count fragments.
@@ -339,7 +371,7 @@ func (c *Call) firstFlight(count int) int {
 	if count <= minWindow {
 		return count
 	}
-	return covered(c.want, count) + 1
+	return covered(c.want, count) + c.redundancy
 }
 
 // lastOf returns the last few of the fragments that are wanted of a reply of count.
@@ -367,25 +399,27 @@ func (c *Call) resume(a ask, verified bool, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.reply == nil && verified && len(a.want) == 0 && len(a.request) == 0:
-		c.want = nil
+	case c.reply == nil && len(a.want) == 0 && len(a.request) == 0:
+		c.want = nil // this needs no cookie, since only the caller can have sealed it, and it never resumes a call that it has ended
+	case !verified && len(a.want) == 0 && len(a.request) == 0:
+		c.drop(c.collected() || len(c.queue) > 0)
 	case c.reply == nil:
 		if verified {
 			c.allowance = 0
 		}
 		c.signal(wait)
+	case !verified && c.sent == 0 && len(c.queue) > 0:
+		c.signal(wait)
 	case !verified:
 		c.signal(again)
 	case len(a.want) == 0 && len(a.request) == 0:
-		if min(a.report.fragments, c.sent) >= leastFlight {
-			c.server.host.Observe(now, c.flight(a.report))
-		}
-		c.drop(c.collected())
+		c.takeReport(a.report, now)
+		c.drop(c.collected() || len(c.queue) > 0) // to decline what has yet to leave spares the line
 	default:
 		earned := time.Duration(min(c.sent, fragments(len(c.reply)))) * fragmentBytes * time.Second / flow.SlowestRate
 		c.expires = now.Add(min(keepIdle, c.latest.Add(earned).Sub(now)))
 		if len(a.request) > 0 && len(c.queue) > 0 {
-			if c.inLine {
+			if c.inLine || c.sent == 0 {
 				c.signal(wait)
 			}
 			return
@@ -427,7 +461,7 @@ func (c *Call) collected() bool { return c.drawn || c.sent >= fragments(len(c.re
 func (c *Call) drop(collected bool) {
 	c.server.forget(c)
 	c.release(collected)
-	c.reply, c.release, c.queue = nil, nil, nil
+	c.reply, c.release, c.queue, c.parities = nil, nil, nil, nil
 }
 
 func (s *Server) forget(c *Call) {

@@ -45,8 +45,8 @@ func openSocket(addr netip.AddrPort, client bool) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn.SetReadBuffer(socketBufferBytes)
-	conn.SetWriteBuffer(socketBufferBytes)
+	conn.SetReadBuffer(bufferBytes())
+	conn.SetWriteBuffer(bufferBytes())
 	s := &socket{conn: conn, capacity: maxWindow}
 	if err := s.tune(client); err != nil {
 		conn.Close()
@@ -54,6 +54,10 @@ func openSocket(addr netip.AddrPort, client bool) (*socket, error) {
 	}
 	return s, nil
 }
+
+// CheckBuffer returns an error if the system caps a socket's buffer below what this package asks for.
+// Linux does that silently. Everything still works, but bursts lose packets.
+func CheckBuffer() error { return checkBuffer(socketBufferBytes) }
 
 // age returns how long a delivery has waited to be read, as far as the system says.
 // The stamp is by the wall clock, so an age that only a step of that clock could explain counts for none.

@@ -3,6 +3,7 @@ package datagram
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -47,6 +48,20 @@ func (s *socket) tune(client bool) (err error) {
 		unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_RECVERR, 1)
 		unix.SetsockoptInt(int(fd), unix.SOL_IPV6, unix.IPV6_RECVERR, 1)
 	})
+}
+
+func checkBuffer(wanted int) error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil // whoever needs a socket reports that
+	}
+	defer unix.Close(fd)
+	unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, wanted)
+	doubled, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF) // for the kernel's own bookkeeping
+	if err == nil && doubled/2 < wanted {
+		return fmt.Errorf("the system limits a UDP buffer to %d bytes; raise that with: sysctl -w net.core.rmem_max=%d", doubled/2, wanted)
+	}
+	return nil
 }
 
 // A control is a control message that holds one small integer, or a time.

@@ -13,6 +13,8 @@ type platform struct{}
 
 func (s *socket) tune(bool) error { return nil }
 
+func checkBuffer(int) error { return nil }
+
 func (s *socket) send(to netip.AddrPort, packets []byte) error {
 	for packet := range slices.Chunk(packets, packetBytes) {
 		if _, err := s.conn.WriteToUDPAddrPort(packet, to); err != nil {

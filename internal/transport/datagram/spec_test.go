@@ -77,15 +77,15 @@ func TestPacketsAreAsTheSpecificationShows(t *testing.T) {
 	want := []span{{0, firstWindow}, paritySpan}
 	asks("first-ask", ask{call: call, want: want, request: []byte("hello")})
 	asks("second-ask", ask{call: call, cookie: given, want: want, request: []byte("hello")})
-	asks("last-ask", ask{call: call, cookie: given, request: []byte{}, report: report{9, 1500 * time.Microsecond, 2000 * time.Microsecond}})
+	asks("last-ask", ask{call: call, cookie: given, request: []byte{}, report: report{fragments: 9, late: 1500 * time.Microsecond, spread: 2000 * time.Microsecond}})
 
 	check("again", server.appendAnswer(nil, servers, call, answer{kind: again, cookie: given}))
 	check("wait", server.appendAnswer(nil, servers, call, answer{kind: wait, cookie: given}))
-	reply, sum := make([]byte, 9381), make([]byte, fragmentBytes)
+	reply := make([]byte, 9381)
 	for i := range reply {
 		reply[i] = byte(i % 251)
 	}
-	addParity(sum, reply)
+	sum := paritiesOf(reply, 1)[0]
 	server.nonce.Add(8) // for the fragments that the example leaves out
 	check("fragment-8", server.appendAnswer(nil, servers, call, answer{fragment, given, 0xcafef00d, len(reply), 8, reply[8*fragmentBytes:]}))
 	digest := sha256.Sum256(server.appendAnswer(nil, servers, call, answer{parity, given, 0xcafef00d, len(reply), 0, sum}))

@@ -12,6 +12,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
+
+	pool "github.com/libp2p/go-buffer-pool"
 
 	"lanternpost.org/lanternpost/proof"
 )
@@ -23,6 +26,51 @@ const FirstByte = 0x16
 type Conn struct {
 	*tls.Conn
 	Remote proof.Key
+}
+
+// Write sends all the records that b takes in one system call, where TLS would make one for every 16 KB.
+// Only one goroutine may write at a time.
+func (c *Conn) Write(b []byte) (int, error) {
+	raw := c.NetConn().(*corkedConn)
+	buffer := pool.Get(len(b) + len(b)/32 + 64) // with room for the records' headers and tags
+	defer pool.Put(buffer)
+	raw.cork(buffer[:0])
+	n, err := c.Conn.Write(b)
+	if flushErr := raw.uncork(); flushErr != nil {
+		return 0, flushErr
+	}
+	return n, err
+}
+
+// A corkedConn can hold back what is written to it.
+type corkedConn struct {
+	net.Conn
+	mu   sync.Mutex // TLS may also write while it reads
+	held []byte     // nil unless it is corked
+}
+
+func (c *corkedConn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		return c.Conn.Write(b)
+	}
+	c.held = append(c.held, b...)
+	return len(b), nil
+}
+
+func (c *corkedConn) cork(buffer []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = buffer
+}
+
+func (c *corkedConn) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.Conn.Write(c.held)
+	c.held = nil
+	return err
 }
 
 // Close abandons the connection. Unlike TLS's own, it sends nothing, and so never waits.
@@ -50,12 +98,12 @@ func (id *Identity) Call(c net.Conn, to proof.Key, purpose string) (*Conn, error
 		}
 		return err
 	}
-	return shakeHands(tls.Client(c, config))
+	return shakeHands(tls.Client(&corkedConn{Conn: c}, config))
 }
 
 // Answer shakes hands with whoever has made a connection for that purpose.
 func (id *Identity) Answer(c net.Conn, purpose string) (*Conn, error) {
-	return shakeHands(tls.Server(c, id.config(purpose)))
+	return shakeHands(tls.Server(&corkedConn{Conn: c}, id.config(purpose)))
 }
 
 func (id *Identity) config(purpose string) *tls.Config {

@@ -41,7 +41,8 @@ func (h *Host) addAutoNAT() error {
 	if err != nil {
 		return err
 	}
-	if err := dialer.swarm.AddTransport(hostTCP{t, h.ctx, newDialLimiter(2 * maxDialBacks)}); err != nil {
+	room := newDialLimiter(2 * maxDialBacks)
+	if err := dialer.swarm.AddTransport(&hostTCP{t, h.ctx, func(proof.Key, ma.Multiaddr) dialLimiter { return room }}); err != nil {
 		return err
 	}
 	// Five identities could use up the library's limits, so a rationedHost keeps
@@ -138,7 +139,7 @@ func (h *Host) survey(candidates []proof.Contact, port int) (ma.Multiaddr, netwo
 // probe asks a node for the host's IP address, and has AutoNAT try port there.
 func (h *Host) probe(c proof.Contact, port int) (autonatv2.Result, error) {
 	id := peerID(c.ID)
-	if err := h.dial(c); err != nil {
+	if err := h.Dial(c); err != nil {
 		return autonatv2.Result{}, err
 	}
 	ctx := context.WithValue(h.ctx, pinnedKey{}, h.surveyConn(c))

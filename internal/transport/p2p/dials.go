@@ -27,7 +27,7 @@ func init() {
 const (
 	// maxDials is enough for every address that can be named for the members of 18 cohorts.
 	maxDials = 1024
-	// dialGrace covers the four round trips of a dial to the other side of the world.
+	// dialGrace covers the two round trips of a dial to the other side of the world, and a queue.
 	dialGrace = time.Second
 )
 
@@ -95,9 +95,12 @@ func (h *Host) learn(ctx context.Context, c proof.Contact) {
 		lookups.Go(func() { found[i] = resolve(ctx, addr) })
 	}
 	lookups.Wait()
-	for _, addrs := range found {
+	for i, resolved := range found {
+		if h.isSigned(c.ID, addrs[i]) {
+			h.NoteSigned(proof.Contact{ID: c.ID, Addrs: texts(resolved)})
+		}
 		// A full pool drops the address that expires soonest, and each dial renews them all for TempAddrTTL.
-		h.swarm.Peerstore().AddAddrs(peerID(c.ID), addrs, peerstore.TempAddrTTL+dialTimeout)
+		h.swarm.Peerstore().AddAddrs(peerID(c.ID), resolved, peerstore.TempAddrTTL+dialTimeout)
 	}
 }
 

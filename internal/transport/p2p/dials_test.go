@@ -153,7 +153,7 @@ func wantPromptDespite(t *testing.T, node proof.Contact, lies ...[]string) {
 func TestAMuteRelayDoesNotHoldUpTheTrueOne(t *testing.T) {
 	_, relay := startPeer(t, proof.NewSecret())
 	hidden, id := startHost(t, Config{Relays: func() []proof.Contact { return []proof.Contact{relay} }})
-	hidden.reserve(nil)
+	hidden.Reserve(nil)
 	lie := circuitVia(proof.Contact{ID: proof.NewSecret().Key(), Addrs: []string{muteAddr(t)}})
 	wantPromptDespite(t, proof.Contact{ID: id, Addrs: hidden.Addrs()}, []string{lie.String()})
 }

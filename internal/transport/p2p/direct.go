@@ -108,7 +108,7 @@ func (h *Host) openDirect(id proof.Key, addrs []ma.Multiaddr, hasOtherWay func()
 			case <-time.After(time.Duration(i) * headStart):
 			case <-ctx.Done():
 			}
-			stream, err := limited(ctx, h.dials, func(ctx context.Context) (Stream, error) { return h.dialDirect(ctx, id, addr) })
+			stream, err := limited(ctx, h.roomFor(id, addr), func(ctx context.Context) (Stream, error) { return h.dialDirect(ctx, id, addr) })
 			attempts <- attempt{stream, err}
 		}()
 	}

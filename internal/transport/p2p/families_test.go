@@ -47,7 +47,7 @@ func settle(t *testing.T, h *Host) {
 		return verdict != network.ReachabilityUnknown
 	})
 	if verdict == network.ReachabilityPrivate {
-		h.reserve(nil)
+		h.Reserve(nil)
 	}
 }
 

@@ -97,8 +97,11 @@ type Host struct {
 	swarm   *swarm.Swarm
 	libp2p  bareHost
 	closers []io.Closer
-	tcp     hostTCP
+	tcp     *hostTCP
 	dialled chan transport.CapableConn // for the swarm to take, if the host listens on IPv6
+
+	signed      *recent.Map[signedAddr, struct{}]
+	signedDials dialLimiter
 
 	identity *direct.Identity
 	directs  atomic.Int32 // connections that are open outside libp2p
@@ -143,6 +146,7 @@ func (h *Host) assemble() (err error) {
 	h.gate.mayReply, h.gate.isChosen = h.config.MayReply, h.isChosen
 	h.gate.relayed = flow.NewFairBucket(repliesPerStream*handshakesPerSecond, repliesPerStream*handshakesAtOnce)
 	h.dials = newDialLimiter(affordableDials())
+	h.signed, h.signedDials = recent.New[signedAddr, struct{}](maxSigned), newDialLimiter(affordableSignedDials())
 	var up transport.Upgrader
 	if h.libp2p, up, err = h.newSwarm(h.config.Identity, dialTimeout); err != nil {
 		return err

@@ -3,6 +3,7 @@ package p2p
 import (
 	"context"
 	"errors"
+	"io"
 	"strings"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -21,7 +22,11 @@ var errOpening = errors.New("the other end does not offer TLS")
 type strictUpgrader struct{ transport.Upgrader }
 
 func (u strictUpgrader) Upgrade(ctx context.Context, t transport.Transport, c manet.Conn, dir network.Direction, id peer.ID, scope network.ConnManagementScope) (transport.CapableConn, error) {
-	return u.Upgrader.Upgrade(ctx, t, &strictConn{c, opening}, dir, id, scope)
+	strict := &strictConn{c, opening}
+	if dir == network.DirOutbound {
+		return u.Upgrader.Upgrade(ctx, t, &hastyConn{strict, strings.NewReader(opening)}, dir, id, scope)
+	}
+	return u.Upgrader.Upgrade(ctx, t, strict, dir, id, scope)
 }
 
 func (u strictUpgrader) UpgradeGatedMaListener(t transport.Transport, l transport.GatedMaListener) transport.Listener {
@@ -51,6 +56,22 @@ func (c *strictConn) Read(b []byte) (int, error) {
 	}
 	c.due = rest
 	return n, err
+}
+
+// A hastyConn takes the other end's opening as read, since there is only one. So TLS begins a round trip sooner.
+type hastyConn struct {
+	*strictConn
+	assumed *strings.Reader
+}
+
+func (c *hastyConn) Read(b []byte) (int, error) {
+	if c.assumed.Len() > 0 {
+		return c.assumed.Read(b)
+	}
+	if _, err := io.ReadFull(c.strictConn, make([]byte, len(c.due))); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(b)
 }
 
 // Stat passes on that a connection is relayed, and so is limited.

@@ -55,7 +55,7 @@ func (h *Host) stayReachable(port int) {
 			retry = min(2*retry, renewInterval)
 		}
 		if hidden {
-			relays = h.reserve(relays)
+			relays = h.Reserve(relays)
 		}
 		switch {
 		case verdict == network.ReachabilityUnknown:
@@ -69,7 +69,7 @@ func (h *Host) stayReachable(port int) {
 		}
 		for began := time.Now(); !router.changed() && time.Since(began) < surveyInterval && h.sleep(renewInterval); {
 			if hidden {
-				relays = h.reserve(relays)
+				relays = h.Reserve(relays)
 			} else if isIPv6(at) && countIPv4(h.candidates(nil)) > countIPv4(candidates) {
 				break // the first nodes that it knew, such as seeds, could tell it only about IPv6
 			}
@@ -119,8 +119,8 @@ func updated(contacts, known []proof.Contact) (list []proof.Contact) {
 	return list
 }
 
-// dial makes sure of a connection that crosses no relay.
-func (h *Host) dial(c proof.Contact) error {
+// Dial makes sure of a connection that crosses no relay.
+func (h *Host) Dial(c proof.Contact) error {
 	if h.swarm.Connectedness(peerID(c.ID)) == network.Connected {
 		return nil
 	}

@@ -61,7 +61,7 @@ func TestStrangersCannotTakeTheDialBacksOfKnownNodes(t *testing.T) {
 	// Each stranger leaves requests unfinished, more in all than the library would take in a minute.
 	for range maxDialBacks + 8 {
 		stranger, _ := startPeer(t, proof.NewSecret())
-		must(t, stranger.dial(contact))
+		must(t, stranger.Dial(contact))
 		s, err := stranger.libp2p.NewStream(t.Context(), peerID(contact.ID), autonatv2.DialProtocol)
 		must(t, err)
 		s.Write([]byte{100})
@@ -81,7 +81,7 @@ func TestNobodyCanHaveAnothersAddressDialledBack(t *testing.T) {
 	at, _ := manet.FromNetAddr(victim.Addr())
 	_, contact := startPeer(t, proof.NewSecret())
 	asker, _ := startPeer(t, proof.NewSecret())
-	must(t, asker.dial(contact))
+	must(t, asker.Dial(contact))
 	asker.nominate(peerID(contact.ID))
 	eventually(t, "the request is made", func() bool {
 		_, err = asker.autoNAT.GetReachability(t.Context(), []autonatv2.Request{{Addr: at, SendDialData: true}})
@@ -132,7 +132,7 @@ func TestAStrangerCanHaveUsDialOnlyOnePlainAddress(t *testing.T) {
 func TestKnownNodeThatComesByLibp2pTakesNoStrangersPlace(t *testing.T) {
 	friend, _ := startPeer(t, proof.NewSecret())
 	server, contact := startPeer(t, proof.NewSecret(), friend.config.Identity.Key())
-	must(t, friend.dial(contact))
+	must(t, friend.Dial(contact))
 	eventually(t, "every stranger's place is free", func() bool {
 		return server.Connections() == 1 && server.gate.connections.Free() == testConnections
 	})
@@ -149,7 +149,7 @@ func TestHostClosesAtOnceAndSafelyWhileItDials(t *testing.T) {
 		must(t, err)
 		var dials sync.WaitGroup
 		for range 8 {
-			dials.Go(func() { h.dial(proof.Contact{ID: proof.NewSecret().Key(), Addrs: []string{at.String()}}) })
+			dials.Go(func() { h.Dial(proof.Contact{ID: proof.NewSecret().Key(), Addrs: []string{at.String()}}) })
 		}
 		time.Sleep(time.Duration(i) * time.Microsecond)
 		began := time.Now()

@@ -98,9 +98,9 @@ func (h choosyHost) SetStreamHandler(id protocol.ID, handle network.StreamHandle
 	})
 }
 
-// reserve renews the host's places on relays, replaces those that it has lost, and announces them. It returns
+// Reserve renews the host's places on relays, replaces those that it has lost, and announces them. It returns
 // the relays to ask first next time. The library's autorelay would draw new ones after a change of address.
-func (h *Host) reserve(former []proof.Contact) (relays []proof.Contact) {
+func (h *Host) Reserve(former []proof.Contact) (relays []proof.Contact) {
 	var circuits []ma.Multiaddr
 	for _, c := range h.candidates(former) {
 		via := circuitsVia(c)
@@ -142,7 +142,7 @@ func (h *Host) stillInUse(relay proof.Key, via []ma.Multiaddr) []ma.Multiaddr {
 }
 
 func (h *Host) reserveAt(relay proof.Contact) error {
-	err := h.dial(relay)
+	err := h.Dial(relay)
 	if err == nil {
 		h.note(peerID(relay.ID), chosenKey, true)
 		err = h.askForPlace(peerID(relay.ID))
@@ -205,4 +205,38 @@ const placeKey = "place"
 func (h *Host) holdsPlace(id peer.ID) bool {
 	renewed, err := h.swarm.Peerstore().Get(id, placeKey)
 	return err == nil && time.Since(renewed.(time.Time)) < placeLife
+}
+
+// SharesPlace reports whether a node is connected, and relays for the host or is relayed for by it.
+func (h *Host) SharesPlace(id proof.Key) bool { return h.IsConnected(id) && h.holdsPlace(peerID(id)) }
+
+// HasPlaceOn reports whether a node is connected, and relays for the host.
+func (h *Host) HasPlaceOn(relay proof.Key) bool { return h.SharesPlace(relay) && h.isChosen(relay) }
+
+// NeedsNoRelay reports whether the host has a connection with a node that crosses none.
+func (h *Host) NeedsNoRelay(id proof.Key) bool {
+	return slices.ContainsFunc(h.swarm.ConnsToPeer(peerID(id)), func(c network.Conn) bool { return !isRelayed(c.RemoteMultiaddr()) })
+}
+
+// IsConnected reports whether the host has a connection with a node, if only through a relay.
+func (h *Host) IsConnected(id proof.Key) bool { return len(h.swarm.ConnsToPeer(peerID(id))) > 0 }
+
+// RelaysOf returns the relays that a hidden node announces.
+func RelaysOf(hidden proof.Contact) (relays []proof.Contact) {
+	for _, addr := range parseAddrs(hidden.Addrs) {
+		if len(addr) != 4 || addr[2].Code() != ma.P_P2P || addr[3].Code() != ma.P_CIRCUIT || isRelayed(addr[:2]) {
+			continue
+		}
+		public, err := peer.ID(addr[2].RawValue()).ExtractPublicKey()
+		if err != nil {
+			continue
+		}
+		id, err := keyOfPeer(public)
+		if i := slices.IndexFunc(relays, func(c proof.Contact) bool { return c.ID == id }); i >= 0 {
+			relays[i].Addrs = append(relays[i].Addrs, addr[:2].String())
+		} else if err == nil && len(relays) < relaysWanted {
+			relays = append(relays, proof.Contact{ID: id, Addrs: []string{addr[:2].String()}})
+		}
+	}
+	return relays
 }

@@ -32,6 +32,7 @@ func circuitVia(relay proof.Contact) ma.Multiaddr { return circuitsVia(relay)[0]
 // Strangers who each hold one circuit to a hidden peer, and send nothing on it, must make way for a reader.
 // On loopback each identity has an account of its own, as each address has elsewhere.
 func TestIdleCircuitsMakeWayForAReader(t *testing.T) {
+	slow.EvenIfShort(t)
 	_, relay := startPeer(t, proof.NewSecret())
 	newHost := func(c Config) *Host {
 		c.Identity, c.MaxConnections = proof.NewSecret(), testConnections
@@ -45,7 +46,7 @@ func TestIdleCircuitsMakeWayForAReader(t *testing.T) {
 		Relays: func() []proof.Contact { return []proof.Contact{relay} },
 		Accept: func(_ proof.Key, _ ma.Multiaddr, _ wire.Class, s Stream) { go io.Copy(s, s) },
 	})
-	hidden.reserve(nil)
+	hidden.Reserve(nil)
 	call := func() error {
 		s, err := newHost(Config{}).Open(proof.Contact{ID: hidden.config.Identity.Key(), Addrs: hidden.Addrs()}, wire.Read)
 		if err == nil {
@@ -85,7 +86,7 @@ func TestARelaysLongAddressDoesNotSpoilAHiddenPeersEnrolment(t *testing.T) {
 	})
 	must(t, err)
 	defer hidden.Close()
-	if relays := hidden.reserve(nil); len(relays) == 0 {
+	if relays := hidden.Reserve(nil); len(relays) == 0 {
 		t.Fatal("it has no place on the honest relay")
 	}
 	if err := enrols(hidden.Addrs()); err != nil {
@@ -143,7 +144,7 @@ func TestOneRelayedCallerCannotUseUpAHiddenPeersHandshakes(t *testing.T) {
 	slow.Test(t)
 	_, relay := startPeer(t, proof.NewSecret())
 	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return []proof.Contact{relay} }})
-	hidden.reserve(nil)
+	hidden.Reserve(nil)
 	contact, via := proof.Contact{ID: id, Addrs: hidden.Addrs()}, circuitVia(relay)
 	stranger, _ := startHost(t, Config{})
 	opened, began := 0, time.Now()
@@ -164,7 +165,7 @@ func TestOneRelayedCallerCannotUseUpAHiddenPeersHandshakes(t *testing.T) {
 func TestARelayedCallerIsNotDialledBack(t *testing.T) {
 	_, relay := startPeer(t, proof.NewSecret())
 	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return []proof.Contact{relay} }})
-	hidden.reserve(nil)
+	hidden.Reserve(nil)
 	stranger, _ := startHost(t, Config{})
 	stranger.libp2p.RemoveStreamHandler(holepunch.Protocol)
 	must(t, echoes(stranger, proof.Contact{ID: id, Addrs: hidden.Addrs()}))
@@ -189,12 +190,12 @@ func TestAStrangersCircuitsDoNotStallAHiddenPeerThatHasALimit(t *testing.T) {
 		Knows:    func(id proof.Key) bool { return id == relay.ID },
 		MayReply: func(a flow.Account) bool { return shaper.MayReply(time.Now(), a) },
 	})
-	hidden.reserve(nil)
+	hidden.Reserve(nil)
 	reader, _ := startHost(t, Config{})
 	s, err := reader.Open(proof.Contact{ID: id, Addrs: hidden.Addrs()}, wire.Read)
 	must(t, err)
 	stranger, _ := startHost(t, Config{})
-	must(t, stranger.dial(relay))
+	must(t, stranger.Dial(relay))
 	until := time.Now().Add(8 * time.Second)
 	for range maxCircuits - 4 {
 		go func() {
@@ -229,12 +230,12 @@ func TestAHiddenPeerAnnouncesTheNewAddressOfARelayThatHasMoved(t *testing.T) {
 	before := proof.Contact{ID: relay.ID, Addrs: []string{"/ip4/127.0.0.1/tcp/1"}}
 	known := []proof.Contact{before, other}
 	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return known }})
-	must(t, hidden.dial(relay))
-	relays := hidden.reserve(nil)
+	must(t, hidden.Dial(relay))
+	relays := hidden.Reserve(nil)
 
 	want := texts([]ma.Multiaddr{circuitVia(relay), circuitVia(other)})
 	for _, known = range [][]proof.Contact{{spare, relay}, {before, relay}, {spare}} {
-		if relays = hidden.reserve(relays); !slices.Equal(hidden.Addrs(), want) {
+		if relays = hidden.Reserve(relays); !slices.Equal(hidden.Addrs(), want) {
 			t.Fatalf("it knows %v, and announces %v; want %v", known, hidden.Addrs(), want)
 		}
 	}
@@ -247,7 +248,7 @@ func TestAReaderWithOnlyIPv4ReachesAHiddenPeerWhoseRelayHasIPv6Too(t *testing.T)
 	_, relay := startPeer(t, proof.NewSecret())
 	relay.Addrs = slices.Insert(relay.Addrs, 0, "/ip6/::1/tcp/1")
 	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return []proof.Contact{relay} }})
-	hidden.reserve(nil)
+	hidden.Reserve(nil)
 	reader, _ := startHost(t, Config{})
 	if err := echoes(reader, proof.Contact{ID: id, Addrs: hidden.Addrs()}); err != nil {
 		t.Errorf("it announces only %v: %v", hidden.Addrs(), err)
@@ -259,9 +260,9 @@ func TestAFalseAddressDoesNotReplaceARelaysWorkingOne(t *testing.T) {
 	_, relay := startPeer(t, proof.NewSecret())
 	known := []proof.Contact{relay}
 	hidden, id := startHost(t, Config{Relay: true, Relays: func() []proof.Contact { return known }})
-	relays := hidden.reserve(nil)
+	relays := hidden.Reserve(nil)
 	known = []proof.Contact{{ID: relay.ID, Addrs: []string{"/ip4/127.0.0.1/tcp/1"}}}
-	hidden.reserve(relays)
+	hidden.Reserve(relays)
 	reader, _ := startHost(t, Config{})
 	if err := echoes(reader, proof.Contact{ID: id, Addrs: hidden.Addrs()}); err != nil {
 		t.Errorf("it announces only %v: %v", hidden.Addrs(), err)

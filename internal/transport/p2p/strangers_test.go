@@ -37,7 +37,7 @@ func TestAStrangersUnreadStreamsTakeLittleMemory(t *testing.T) {
 	var sending sync.WaitGroup
 	for range connections {
 		stranger, _ := startPeer(t, proof.NewSecret())
-		must(t, stranger.dial(victim))
+		must(t, stranger.Dial(victim))
 		for range maxStreams {
 			sending.Go(func() {
 				if s, err := stranger.swarm.NewStream(t.Context(), peerID(victim.ID)); err == nil {
@@ -71,7 +71,7 @@ func TestAcceptedStreamsThatAreLeftUnreadTakeLittleMemory(t *testing.T) {
 	var sending sync.WaitGroup
 	for range connections {
 		stranger, _ := startPeer(t, proof.NewSecret())
-		must(t, stranger.dial(victim))
+		must(t, stranger.Dial(victim))
 		for range maxStreams {
 			sending.Go(func() {
 				if s, err := stranger.Open(victim, wire.Read); err == nil {
@@ -140,7 +140,7 @@ func TestSilentStreamsAreFewAndMakeWay(t *testing.T) {
 	host.config.Accept = func(_ proof.Key, _ ma.Multiaddr, _ wire.Class, s Stream) { echo(s) }
 	for range connections {
 		stranger, _ := startHost(t, Config{})
-		must(t, stranger.dial(victim))
+		must(t, stranger.Dial(victim))
 		for range maxStreams {
 			if s, err := stranger.libp2p.NewStream(t.Context(), peerID(victim.ID), proto.ProtoIDv2Hop); err == nil {
 				s.Write([]byte{100})

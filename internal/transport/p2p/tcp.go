@@ -12,6 +12,8 @@ import (
 	"github.com/libp2p/go-reuseport"
 	ma "github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
+
+	"lanternpost.org/lanternpost/proof"
 )
 
 func (h *Host) addTCP(up transport.Upgrader, gate *gate) error {
@@ -20,22 +22,22 @@ func (h *Host) addTCP(up transport.Upgrader, gate *gate) error {
 	if err != nil {
 		return err
 	}
-	h.tcp, h.dialled = hostTCP{t, h.ctx, h.dials}, make(chan transport.CapableConn)
+	h.tcp, h.dialled = &hostTCP{t, h.ctx, h.roomFor}, make(chan transport.CapableConn)
 	return h.swarm.AddTransport(h.tcp)
 }
 
 // A hostTCP's dials fail as soon as the host is closed.
 type hostTCP struct {
 	*tcp.TcpTransport
-	open  context.Context
-	dials dialLimiter
+	open    context.Context
+	roomFor func(proof.Key, ma.Multiaddr) dialLimiter
 }
 
-func (t hostTCP) DialWithUpdates(ctx context.Context, to ma.Multiaddr, id peer.ID, updates chan<- transport.DialUpdate) (transport.CapableConn, error) {
+func (t *hostTCP) DialWithUpdates(ctx context.Context, to ma.Multiaddr, id peer.ID, updates chan<- transport.DialUpdate) (transport.CapableConn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.open, cancel)()
-	return limited(ctx, t.dials, func(ctx context.Context) (transport.CapableConn, error) {
+	return limited(ctx, t.roomFor(keyOfID(id), to), func(ctx context.Context) (transport.CapableConn, error) {
 		return t.TcpTransport.DialWithUpdates(ctx, to, id, updates)
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"os/exec"
 	"runtime"
 	"slices"
@@ -38,10 +37,12 @@ type Network struct {
 
 	hosts sync.Map             // by public address
 	crowd atomic.Pointer[Host] // gets what is for no other host
+	post  post
 }
 
 // Close unplugs every host.
 func (n *Network) Close() {
+	n.post.stop()
 	for _, h := range n.hosts.Range {
 		h.(*Host).close()
 	}
@@ -59,13 +60,15 @@ type Host struct {
 	Carried  atomic.Int64 // the bytes that have crossed its uplink
 	DropsUDP atomic.Bool  // its firewall lets only TCP out
 
-	network *Network
-	tun     *os.File
-	inside  chan func() // run by the one thread that is in the namespace
-	nat     *nat        // nil if the host's address is public
-	link    Link
-	capBits atomic.Int64 // in place of the link's BitsPerSecond, unless it is zero
-	addr    netip.Addr   // as the host itself knows it
+	network  *Network
+	tun      int         // the device's descriptor, or -1
+	random   *rand.Rand  // decides what its link loses
+	inside   chan func() // run by the one thread that is in the namespace
+	nat      *nat        // nil if the host's address is public
+	link     Link
+	capBits  atomic.Int64 // in place of the link's BitsPerSecond, unless it is zero
+	downBits atomic.Int64 // and likewise of its DownBitsPerSecond
+	addr     netip.Addr   // as the host itself knows it
 
 	crowd    bool     // each port stands for a machine
 	stations sync.Map // by port in a crowd; otherwise there is one, under zero
@@ -112,7 +115,8 @@ func (n *Network) AddCrowd(addr string, link Link) error {
 }
 
 func (n *Network) newHost(addr string, link Link) *Host {
-	h := &Host{network: n, addr: netip.MustParseAddr(addr), link: link, inside: make(chan func())}
+	h := &Host{network: n, addr: netip.MustParseAddr(addr), link: link, inside: make(chan func()), tun: -1}
+	h.random = rand.New(rand.NewPCG(uint64(h.addr.As4()[3]), 0))
 	go func() {
 		runtime.LockOSThread() // for good, so that the thread dies with the goroutine
 		for f := range h.inside {
@@ -123,18 +127,21 @@ func (n *Network) newHost(addr string, link Link) *Host {
 }
 
 func (h *Host) join() error {
-	if err := h.Do(h.plugIn); err != nil {
+	err := h.Do(h.plugIn)
+	if err == nil {
+		err = h.network.post.serve(h)
+	}
+	if err != nil {
 		h.close()
 		return fmt.Errorf("plug in %v: %w", h.addr, err)
 	}
-	go h.transmit(rand.New(rand.NewPCG(uint64(h.addr.As4()[3]), 0)))
 	return nil
 }
 
 func (h *Host) close() {
 	close(h.inside)
-	if h.tun != nil {
-		h.tun.Close()
+	if h.tun >= 0 {
+		unix.Close(h.tun)
 	}
 }
 
@@ -166,7 +173,7 @@ func (h *Host) plugIn() error {
 		unix.Close(fd)
 		return err
 	}
-	h.tun = os.NewFile(uintptr(fd), "wan")
+	h.tun = fd
 	ip := exec.Command("ip", "-batch", "-")
 	ip.Stdin = strings.NewReader(fmt.Sprintf(
 		"link set lo up\nlink set wan up mtu %d txqueuelen 4096\naddr add %v/32 dev wan\nroute add default dev wan\n", mtu, h.addr))
@@ -179,45 +186,43 @@ func (h *Host) plugIn() error {
 // Cap changes the speed of the host's uplink.
 func (h *Host) Cap(bitsPerSecond float64) { h.capBits.Store(int64(bitsPerSecond)) }
 
-// transmit sends the host's packets through its uplink. Only TCP and UDP pass,
+// CapDown changes the speed of the host's downlink, or with zero puts it back.
+func (h *Host) CapDown(bitsPerSecond float64) { h.downBits.Store(int64(bitsPerSecond)) }
+
+// transmit sends a packet through the host's uplink. Only TCP and UDP pass,
 // so nobody is told by ICMP that a port is closed.
-func (h *Host) transmit(random *rand.Rand) {
-	for buffer := make(packet, mtu); ; {
-		n, err := h.tun.Read(buffer)
-		if err != nil {
-			return
-		}
-		p := slices.Clone(buffer[:n])
-		if !p.isTCPOrUDP() || p.isUDP() && h.DropsUDP.Load() {
-			continue
-		}
-		port := p.end(source).Port()
-		from := h.station(port)
-		left, ok := from.up.admit(p, time.Now(), cmp.Or(float64(h.capBits.Load()), h.link.BitsPerSecond), h.link.Queue)
-		if !ok || random.Float64() < h.link.Loss {
-			continue
-		}
-		h.Carried.Add(int64(len(p)))
-		if h.nat != nil {
-			h.nat.out(p)
-		} else if h.crowd {
-			public := h.addr.As4()
-			be.PutUint16(public[2:], port)
-			p.setEnd(source, netip.AddrPortFrom(netip.AddrFrom4(public), port))
-		}
-		h.network.route(from, flight{p, left.Add(h.link.Delay)})
+func (h *Host) transmit(f *flight, now time.Time) {
+	p := f.packet
+	if !p.isTCPOrUDP() || p.isUDP() && h.DropsUDP.Load() {
+		return
 	}
+	port := p.end(source).Port()
+	from := h.station(port)
+	left, ok := from.up.admit(p, now, cmp.Or(float64(h.capBits.Load()), h.link.BitsPerSecond), h.link.Queue)
+	if !ok || h.random.Float64() < h.link.Loss {
+		return
+	}
+	h.Carried.Add(int64(len(p)))
+	if h.nat != nil {
+		h.nat.out(p)
+	} else if h.crowd {
+		public := h.addr.As4()
+		be.PutUint16(public[2:], port)
+		p.setEnd(source, netip.AddrPortFrom(netip.AddrFrom4(public), port))
+	}
+	f.due = left.Add(h.link.Delay)
+	h.network.route(from, f)
 }
 
 // route sends a packet on from its sender's link to its receiver's.
-func (n *Network) route(from *station, f flight) {
+func (n *Network) route(from *station, f *flight) {
 	to := f.packet.end(destination)
 	if n.Path != nil {
 		delay, lost := n.Path(f.packet.end(source).Addr(), to.Addr())
 		if lost {
 			return
 		}
-		f.arrival = from.keepOrder(to.Addr(), f.arrival.Add(delay))
+		f.due = from.keepOrder(to.Addr(), f.due.Add(delay))
 	}
 	if h, ok := n.hosts.Load(to.Addr()); ok {
 		h.(*Host).station(0).expect(f)
@@ -232,7 +237,7 @@ func (h *Host) station(port uint16) *station {
 	}
 	s, ok := h.stations.Load(port)
 	if !ok {
-		s, _ = h.stations.LoadOrStore(port, newStation(h))
+		s, _ = h.stations.LoadOrStore(port, &station{host: h, courier: h.network.post.next(), latest: make(map[netip.Addr]time.Time)})
 	}
 	return s.(*station)
 }
@@ -243,6 +248,6 @@ func (h *Host) receive(p packet) {
 		p.setEnd(destination, netip.AddrPortFrom(h.addr, p.end(destination).Port()))
 	}
 	if h.nat == nil || h.nat.in(p) {
-		h.tun.Write(p)
+		unix.Write(h.tun, p)
 	}
 }

@@ -1,14 +1,11 @@
 package record
 
 import (
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
-	"lanternpost.org/lanternpost/internal/base/pasted"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -17,9 +14,6 @@ var ErrInvitation = errors.New("no valid invitation")
 
 // MaxOperatorBytes bounds an operator's name.
 const MaxOperatorBytes = 64
-
-// tokenPrefix carries the format's version.
-const tokenPrefix = "lpi1-"
 
 // A Purpose is what an invitation admits.
 type Purpose uint8
@@ -117,49 +111,6 @@ func (s *InvitationStatus) Cancelled() bool {
 func (s *InvitationStatus) Stopped(inviters []proof.Key) bool {
 	uncancelled := func(inviter proof.Key) bool { return !slices.Contains(s.CancelledBy, inviter) }
 	return s.Cancelled() || s.Invitation == nil && !slices.ContainsFunc(inviters, uncancelled)
-}
-
-// A Token is an invitation with its bearer's secret. The secret never reaches
-// the ledger, so a steward that sees one use cannot help itself to the others.
-type Token struct {
-	Invitation
-	seed [32]byte
-}
-
-// Invite makes a token. The bearer is a new secret, as from [proof.NewSecret].
-func Invite(network proof.Hash, inviter, bearer proof.Secret, offer Offer) *Token {
-	t := &Token{Invitation{Offer: offer, Inviter: inviter.Key(), Bearer: bearer.Key()}, bearer.Seed()}
-	t.Signature = inviter.Sign(t.Hash(network))
-	return t
-}
-
-// ParseToken parses what [Token.String] returns.
-func ParseToken(s string) (*Token, error) {
-	text, ok := strings.CutPrefix(pasted.Word(s), tokenPrefix)
-	if !ok {
-		return nil, fmt.Errorf("%w: this program reads invitations that start with %q", ErrInvitation, tokenPrefix)
-	}
-	t := new(Token)
-	b, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	if err != nil || codec.Decode(b, t) != nil || proof.SecretFromSeed(t.seed).Key() != t.Bearer {
-		return nil, fmt.Errorf("%w: it is damaged, or another release made it; check that all of it was copied, or ask for a new one", ErrInvitation)
-	}
-	return t, nil
-}
-
-func (t *Token) Code(c *codec.Coder) {
-	t.Invitation.Code(c)
-	c.Fixed(t.seed[:])
-}
-
-// String returns t as one word, to be kept as secret as a password.
-func (t *Token) String() string {
-	return tokenPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(t))
-}
-
-// Admit spends t on one peer or collection.
-func (t *Token) Admit(guest proof.Key) *Admission {
-	return &Admission{t.Invitation, proof.SecretFromSeed(t.seed).Sign(admissionDigest(guest))}
 }
 
 // An Admission is an invitation made out to one key.

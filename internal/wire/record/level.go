@@ -19,9 +19,11 @@ const (
 	Level5 Level = 5
 	// Level6 changes only rules of the ledger, and no message or store.
 	Level6 Level = 6
+	// Level7 brings seats by capacity, retention and recovery keys. It goes with protocol version 7 and store format 4.
+	Level7 Level = 7
 
 	// NewestLevel is the highest level that this program supports. New networks begin at it.
-	NewestLevel = Level6
+	NewestLevel = Level7
 )
 
 // ErrTooOld reports a network whose level is above this program's.
@@ -47,7 +49,10 @@ func FirstLevel(g *proof.Genesis) Level {
 
 // Level returns the level from which the ledger accepts a kind of transaction.
 func (k Kind) Level() Level {
-	if k >= 62 {
+	switch {
+	case k >= KindAmend:
+		return Level7
+	case k >= 62:
 		return Level5
 	}
 	return Level4
@@ -55,7 +60,10 @@ func (k Kind) Level() Level {
 
 // Level returns the level from which the ledger accepts votes on a sort of motion.
 func (a Action) Level() Level {
-	if a > RaiseLevel {
+	switch {
+	case a >= AcceptClocks:
+		return Level7
+	case a > RaiseLevel:
 		return Level5
 	}
 	return Level4

@@ -31,13 +31,17 @@ const (
 	// The ledger accepts those that follow from [Level5] on.
 
 	SetQuota // the collection Subject, which has no quota, is to have one of Bytes
+
+	// And this one from [Level7] on.
+
+	AcceptClocks // invitations are to expire by what the stewards' clocks show now, though those have been further ahead
 	actions
 )
 
 func (a Action) String() string {
 	return [actions]string{
 		"nominate", "pardon", "evict", "add inviter", "remove inviter", "cancel invitation", "write off", "acknowledge", "raise level",
-		"set quota",
+		"set quota", "accept clocks",
 	}[a]
 }
 
@@ -59,6 +63,7 @@ func (m *Motion) Code(c *codec.Coder) {
 	switch m.Action {
 	case Nominate:
 		codec.List(c, (*[]proof.Steward)(&m.Stewards), proof.MaxSigners)
+	case AcceptClocks:
 	case SetQuota:
 		m.Subject.Code(c)
 		codec.Uint(c, &m.Bytes)
@@ -86,6 +91,8 @@ func (m *Motion) String() string {
 			text += " " + s.ID.Short()
 		}
 		return text
+	case AcceptClocks:
+		return "accept that the clocks have been set back"
 	case SetQuota:
 		return fmt.Sprintf("set a quota of %d bytes on %v", m.Bytes, m.Subject)
 	case RaiseLevel:

@@ -54,12 +54,14 @@ func (p *Peer) Contact() proof.Contact { return proof.Contact{ID: p.ID, Addrs: p
 
 // A Collection is one entry of the registry.
 type Collection struct {
-	Owner      proof.Key
-	Version    uint64 // of the whole registry, when this entry last changed
+	Owner      proof.Key // the collection's own key, which is its first owner's
+	Version    uint64    // of the whole registry, when this entry last changed
 	Writers    []proof.Key
 	QuotaBytes int64 // zero for no limit
+	Guard
 }
 
+// Code leaves out the guard, which entries had none of at level 4.
 func (cl *Collection) Code(c *codec.Coder) {
 	cl.Owner.Code(c)
 	codec.Uint(c, &cl.Version)
@@ -68,11 +70,16 @@ func (cl *Collection) Code(c *codec.Coder) {
 }
 
 // Hash is cl's leaf in the epoch that recorded it.
-func (cl *Collection) Hash() proof.Hash { return proof.Digest("lanternpost/collection", cl) }
+func (cl *Collection) Hash() proof.Hash {
+	if cl.isZero() {
+		return proof.Digest("lanternpost/collection", cl)
+	}
+	return proof.Digest("lanternpost/guarded-collection", cl, &cl.Guard)
+}
 
-// Allows reports whether writer may write to cl.
+// Allows reports whether writer is the owner of cl, or one of its writers.
 func (cl *Collection) Allows(writer proof.Key) bool {
-	return writer == cl.Owner || slices.Contains(cl.Writers, writer)
+	return writer == cl.Holder() || slices.Contains(cl.Writers, writer)
 }
 
 // A SignedCollection is an entry with the evidence that the stewards recorded it.
@@ -83,6 +90,7 @@ type SignedCollection struct {
 
 func (s *SignedCollection) Code(c *codec.Coder) {
 	s.Collection.Code(c)
+	s.Guard.Code(c)
 	s.Anchor.Code(c)
 }
 

@@ -68,6 +68,9 @@ var bodies = map[Kind]func() Body{
 	KindClock:    func() Body { return new(Clock) },
 	KindShare:    func() Body { return new(Share) },
 
+	KindAmend:       func() Body { return new(Amend) },
+	KindRecover:     func() Body { return new(Recover) },
+	KindBehind:      func() Body { return new(Behind) },
 	KindLossesEnded: func() Body { return new(LossesEnded) },
 }
 
@@ -143,17 +146,24 @@ func (tx *Tx) Check(g *proof.Genesis) (Checked, error) {
 	if tx.Body == nil || !tx.Sender.Signed(hash, tx.Signature) {
 		return Checked{}, ErrSignature
 	}
-	var err error
-	switch body := tx.Body.(type) {
-	case *Enrol:
-		err = body.Admission.check(g, tx.Sender, ForPeers)
-	case *Register:
-		err = body.Admission.check(g, tx.Sender, ForCollections)
-	}
-	if err != nil {
+	admission, purpose := AdmissionIn(tx.Body)
+	if err := admission.check(g, tx.Sender, purpose); err != nil {
 		return Checked{}, err
 	}
 	return Checked{tx, hash}, nil
+}
+
+// AdmissionIn returns the use of an invitation that a body carries, or nil, and what that invitation must be for.
+func AdmissionIn(body Body) (*Admission, Purpose) {
+	switch b := body.(type) {
+	case *Enrol:
+		return b.Admission, ForPeers
+	case *Amend:
+		return b.Admission, ForCollections
+	case *Register:
+		return b.Admission, ForCollections
+	}
+	return nil, 0
 }
 
 // Parse decodes a transaction and checks it.

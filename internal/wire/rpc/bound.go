@@ -33,7 +33,7 @@ func Longest(timeout time.Duration, bytes int) time.Duration {
 func callBytes(request wire.Message) int {
 	reply := wire.MaxMessageBytes
 	switch m := request.(type) {
-	case *wire.Offer, *wire.Publish, *wire.Errand, *wire.Survey:
+	case *wire.Offer, *wire.Publish, *wire.Errand, *wire.Survey, *wire.KeepSpare:
 		reply = 0
 	case *wire.AskAcks:
 		reply = len(m.Refs) * itemBytes
@@ -57,10 +57,6 @@ func callBytes(request wire.Message) int {
 		reply = len(m.Blocks) * proofBytes
 	case *wire.Compare:
 		reply = min(len(m.Spans), 4) * wire.MaxSpanItems * itemBytes // four long lists are all that a source sends at once
-	case *wire.ListProposals:
-		reply = wire.MaxHoldings * itemBytes
-	case *wire.AskProposals:
-		reply = len(m.Refs) * itemBytes
 	case *wire.AskStatus:
 		reply = wire.MaxSeats * itemBytes
 	}

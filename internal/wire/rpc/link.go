@@ -18,6 +18,7 @@ const usualAnswers = 7
 type Line struct {
 	ctx     context.Context
 	caller  Caller
+	tracer  Tracer // nil outside the lab
 	waiting int
 	timer   *time.Timer
 	wake    chan struct{}
@@ -28,7 +29,7 @@ type Line struct {
 
 // NewLink returns a link that calls through c until ctx is done.
 func NewLink(ctx context.Context, c Caller) *Line {
-	return &Line{ctx: ctx, caller: c, wake: make(chan struct{}, 1)}
+	return &Line{ctx: ctx, caller: c, tracer: takeTracer(ctx), wake: make(chan struct{}, 1)}
 }
 
 // Outlive moves l under another context, to collect the answers still to come.
@@ -40,10 +41,21 @@ func (l *Line) Err() error     { return context.Cause(l.ctx) }
 
 func (l *Line) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
 	l.waiting++
+	var trace func(Answer)
+	if l.tracer != nil {
+		trace = l.tracer.Asked(to.ID, request)
+	}
 	l.caller.Go(to, request, timeout, func(reply wire.Message, err error) {
-		l.deliver(NewAnswer(to, request, reply, err))
+		a := NewAnswer(to, request, reply, err)
+		if trace != nil {
+			trace(a)
+		}
+		l.deliver(a)
 	})
 }
+
+// Withdraw implements [Withdrawer].
+func (l *Line) Withdraw(request wire.Message) { Withdraw(l.caller, request) }
 
 func (l *Line) deliver(a Answer) {
 	l.mu.Lock()
@@ -72,13 +84,21 @@ func (l *Line) Next(until time.Time) (Answer, bool) {
 		} else {
 			l.timer.Reset(wait)
 		}
-		select {
-		case <-l.wake:
-		case <-l.timer.C:
-		case <-l.ctx.Done():
-		}
+		l.sleep()
 	}
 	return Answer{}, false
+}
+
+func (l *Line) sleep() {
+	if l.tracer != nil {
+		l.tracer.Waiting(true)
+		defer l.tracer.Waiting(false)
+	}
+	select {
+	case <-l.wake:
+	case <-l.timer.C:
+	case <-l.ctx.Done():
+	}
 }
 
 func (l *Line) pop() (Answer, bool) {

@@ -119,3 +119,16 @@ func Sleep(l Link, d time.Duration) error {
 		}
 	}
 }
+
+// A Withdrawer is a Link or a Caller that can take back a request for bytes.
+type Withdrawer interface {
+	// Withdraw says that the reply to a request is no longer wanted. The request still gets its one answer, which may be context.Canceled.
+	Withdraw(request wire.Message)
+}
+
+// Withdraw takes back a request, if the link or caller that sent it can.
+func Withdraw(sender any, request wire.Message) {
+	if w, ok := sender.(Withdrawer); ok {
+		w.Withdraw(request)
+	}
+}

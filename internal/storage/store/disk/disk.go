@@ -28,16 +28,21 @@ const (
 
 	// formatVersion is that of the store as a whole. An empty file has it in its name, where
 	// every release looks for it. Version 1 had no such file, and version 2 only once it had set something aside.
-	formatVersion = 3
-	fenceName     = "v3-format"
-	oldFenceName  = "v2-has-set-aside"
+	formatVersion = 4
+	fenceName     = "v4-format"
 )
+
+// oldFenceNames are those of versions 3 and 2.
+var oldFenceNames = []string{"v3-format", "v2-has-set-aside"}
 
 // ErrLocked reports a folder that another store has open.
 var ErrLocked = errors.New("in use; is another peer running on this folder?")
 
 // A Folder is a store's medium on a real disk.
 type Folder struct {
+	// NoWrites, if it is set before Mount, treats the file system as a read-only one.
+	NoWrites bool
+
 	dir      string
 	lock     io.Closer
 	readOnly bool          // the file system was so when the folder was mounted
@@ -64,6 +69,9 @@ func (f *Folder) Mount() error {
 		}
 	}
 	f.disks = mounts.Of(f.dir)
+	if f.readOnly = f.NoWrites; f.readOnly {
+		return f.refuseNewer()
+	}
 	if err := os.MkdirAll(f.dir, 0o700); err != nil {
 		return err
 	}
@@ -112,7 +120,7 @@ func (f *Folder) List() ([]string, error) {
 	entries, err := os.ReadDir(f.dir)
 	var names []string
 	for _, e := range entries {
-		if e.Name() != fenceName && e.Name() != oldFenceName {
+		if e.Name() != fenceName && !slices.Contains(oldFenceNames, e.Name()) && e.Name() != spareName {
 			names = append(names, e.Name())
 		}
 	}
@@ -123,14 +131,16 @@ func (f *Folder) List() ([]string, error) {
 func (f *Folder) Open(name string) (seglog.File, int64, error) {
 	s := &segment{path: f.path(name), readOnly: f.readOnly, descriptors: &f.descriptors}
 	file, err := s.openFile()
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && f.readOnly {
+		err = syscall.EROFS
+	} else if errors.Is(err, fs.ErrNotExist) {
 		file, err = f.create(s.path)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
 	info, err := file.Stat()
-	if err == nil && info.Size() == 0 { // a try to create it may have failed half way
+	if err == nil && info.Size() == 0 && !f.readOnly { // a try to create it may have failed half way
 		err = durable.SyncDir(f.dir)
 	}
 	if err != nil {
@@ -154,6 +164,12 @@ func (f *Folder) create(path string) (*os.File, error) {
 
 // Fence keeps out, for good, the releases that read only earlier formats.
 func (f *Folder) Fence() error {
+	if f.readOnly {
+		return nil // nothing will be written that they could misread
+	}
+	for _, old := range oldFenceNames {
+		_ = os.Rename(f.path(old), f.path(fenceName)) // which needs no free inode; if there is none to rename, Open makes one
+	}
 	file, _, err := f.Open(fenceName)
 	if err != nil {
 		return err
@@ -163,6 +179,9 @@ func (f *Folder) Fence() error {
 
 // Remove deletes a file durably.
 func (f *Folder) Remove(name string) error {
+	if f.readOnly {
+		return syscall.EROFS
+	}
 	if err := os.Remove(f.path(name)); err != nil {
 		return err
 	}

@@ -153,6 +153,19 @@ func TestPebbleGetsOverAFaultAtAnyPoint(t *testing.T) {
 	}
 }
 
+func TestFailuresInOneSpellCountOnce(t *testing.T) {
+	var failures fileFailures
+	err, start := &fs.PathError{Op: "read", Path: "000008.sst", Err: syscall.EIO}, time.Now()
+	for _, step := range []struct {
+		after time.Duration
+		want  int
+	}{{0, 1}, {time.Millisecond, 1}, {time.Second, 1}, {30 * time.Second, 2}, {31 * time.Second, 2}, {time.Minute, maxFileFailures}} {
+		if got := failures.note(err, start.Add(step.after)); got != step.want {
+			t.Errorf("after %v it counts %d, want %d", step.after, got, step.want)
+		}
+	}
+}
+
 // No lookup meets the bad sector, but Pebble needs it to merge files. This waits a minute, for Pebble to try twice more.
 func TestAFileThatPebbleCanNeverReadIsTakenForDamage(t *testing.T) {
 	slow.Test(t)

@@ -9,36 +9,56 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/storage/store/index"
 )
 
 // This file opens Pebble so that it is small, silent when idle, and can neither
 // end nor hang the process, whatever happens to its files or the disk.
 
+// pebbleFormat is what every release has written. Pebble converts an index to the format that it is given, for good, so
+// this may rise only with formatVersion. Those before FormatTableFormatV6 leave a file's footer unchecked.
+const pebbleFormat = pebble.FormatValueSeparation
+
 const (
-	cacheBytes = 2 << 20
+	// The cache is a 128th of the index, within these bounds. That holds the blocks that say where the others are.
+	leastCacheBytes, mostCacheBytes, indexPerCache = 2 << 20, 128 << 20, 128
 	// openingBytes is ample for the files that Pebble writes as it opens.
 	openingBytes = 128 << 10
 	// maxFileFailures tells a bad sector from a fault that passes. Pebble waits 30 s after a failed merge, so they take a minute.
 	maxFileFailures = 3
+	// Failures within oneSpell of the last that counted are the same fault, met by a write and a merge at once.
+	oneSpell = 20 * time.Second
 )
+
+func (t *table) cacheBytes() int64 {
+	var indexBytes int64
+	entries, _ := os.ReadDir(t.dir) // if that fails, so does opening
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			indexBytes += info.Size()
+		}
+	}
+	return min(max(indexBytes/indexPerCache, leastCacheBytes), mostCacheBytes)
+}
 
 func (t *table) newOptions(readOnly bool, s *scheduler, onError func(error)) *pebble.Options {
 	o := &pebble.Options{
 		ReadOnly:            readOnly,
 		FS:                  pebbleFS{t.files, t},
 		Logger:              logger{t},
-		FormatMajorVersion:  pebble.FormatNewest, // older ones leave a file's footer unchecked
+		FormatMajorVersion:  pebbleFormat,
 		DisableWAL:          true,
 		DisableTableStats:   true,
 		MemTableSize:        64 << 10,
-		CacheSize:           cacheBytes,
+		CacheSize:           t.cacheBytes(),
 		LBaseMaxBytes:       16 << 20,
 		MaxManifestFileSize: 256 << 10,
 		MaxOpenFiles:        256,
@@ -119,7 +139,7 @@ func (t *table) makeWritable() error {
 	}
 	// Start clean: an earlier try may have failed half way.
 	t.damage.Store(nil)
-	if err := errors.Join(os.RemoveAll(t.dir), t.open(false)); errors.Is(err, syscall.ENOSPC) {
+	if err := errors.Join(os.RemoveAll(t.dir), t.open(false)); system.IsFull(err) {
 		return fmt.Errorf("create the index: %w", syscall.ENOSPC)
 	} else if err != nil {
 		return fmt.Errorf("create the index: %v", err) // not ErrDamaged: there is nothing to rebuild
@@ -129,19 +149,20 @@ func (t *table) makeWritable() error {
 
 // judge takes the failure of a write or a merge for damage, if there is no use in trying again.
 func (t *table) judge(err error) {
-	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || t.failures.note(err) >= maxFileFailures {
+	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || t.failures.note(err, time.Now()) >= maxFileFailures {
 		t.fail(err)
 	}
 }
 
-// fileFailures counts how often in a row the same saved file has been to blame for an input/output error.
+// fileFailures counts in how many spells in a row the same saved file has been to blame for an input/output error.
 type fileFailures struct {
 	mu    sync.Mutex
 	path  string
 	count int
+	last  time.Time
 }
 
-func (f *fileFailures) note(err error) (count int) {
+func (f *fileFailures) note(err error, now time.Time) (count int) {
 	failed, ok := errors.AsType[*os.PathError](err)
 	if !ok || !errors.Is(err, syscall.EIO) || filepath.Ext(failed.Path) != ".sst" {
 		return 0
@@ -151,7 +172,9 @@ func (f *fileFailures) note(err error) (count int) {
 	if f.path != failed.Path {
 		f.path, f.count = failed.Path, 0
 	}
-	f.count++
+	if f.count == 0 || now.Sub(f.last) >= oneSpell {
+		f.count, f.last = f.count+1, now
+	}
 	return f.count
 }
 

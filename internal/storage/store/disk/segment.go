@@ -94,7 +94,12 @@ func (s *segment) Truncate(size int64) error {
 	return s.change(func(file *os.File) error { return file.Truncate(size) })
 }
 
-func (s *segment) Sync() error { return s.change(durable.SyncData) }
+func (s *segment) Sync() error {
+	if s.readOnly {
+		return nil
+	}
+	return s.change(durable.SyncData)
+}
 
 func (s *segment) Close() error { return s.descriptors.close(s) }
 

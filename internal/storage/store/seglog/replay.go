@@ -59,8 +59,7 @@ func (l *Log) Replay(from Position, visit Visitor) (losses int, err error) {
 	if err := s.flush(s.end()); err != nil {
 		return 0, err
 	}
-	l.written = s.end()
-	l.synced.Store(new(l.written))
+	l.beginAt(s.end())
 	return losses, nil
 }
 

@@ -55,7 +55,7 @@ var (
 	ErrNoNewFile = errors.New("no new file can be made")
 	// ErrSync reports a failed sync. The system may have dropped the bytes and
 	// would call a second try a success, so the log takes no more.
-	ErrSync = errors.New("the disk failed to sync; check it, then restart")
+	ErrSync = errors.New("the disk failed to sync")
 )
 
 // A Folder holds segments. Files stay created and removed through a crash.
@@ -92,14 +92,13 @@ func (s *segment) end() Position             { return s.at(s.size.Load()) }
 
 // A Log is safe for concurrent use. Reads wait for neither writes nor syncs.
 type Log struct {
-	// OnFailedSync, if it is set before the log is used, is told when a sync stops the log. It must not call the log.
-	OnFailedSync func(error)
+	// OnFailure, if it is set before the log is used, is told when a sync stops the log, before anything is cut off. It must not call the log.
+	OnFailure func(error)
 
 	folder   Folder
-	segments atomic.Pointer[[]*segment] // oldest first; replaced, never changed
-	synced   atomic.Pointer[Position]   // changed only under mu
+	segments atomic.Pointer[[]*segment] // oldest first; replaced or added to, never changed
+	synced   atomic.Pointer[Trail]      // changed only under mu
 
-	cut      atomic.Pointer[tail] // what a failed sync has had cut off
 	standIns standIns
 
 	inspected atomic.Uint64 // how many segments Inspect has looked for in turn
@@ -109,6 +108,8 @@ type Log struct {
 	idle    sync.Cond // signalled when syncing ends
 	syncing bool
 	written Position // leaves out trailing seals, which need no sync of their own
+	began   Position // where this Log began to write in the last segment
+	digest  uint64   // of the headers that it has written since
 	failure error
 	flaws   []Extent // that the last Replay found
 	buf     []byte
@@ -127,7 +128,7 @@ func Open(folder Folder) (*Log, error) {
 	}
 	l := &Log{folder: folder}
 	l.idle.L = &l.mu
-	l.synced.Store(new(Position))
+	l.synced.Store(new(Trail))
 	l.segments.Store(new([]*segment))
 	for _, name := range names {
 		s := &segment{name: name}
@@ -161,7 +162,11 @@ func (l *Log) add(s *segment) error {
 	s.File = f
 	s.size.Store(uint32(size))
 	i, _ := l.find(s.number)
-	all := slices.Insert(slices.Clone(l.all()), i, s)
+	all := l.all()
+	if i < len(all) { // no reader looks beyond the end of its list, so a last segment needs no new one
+		all = slices.Clone(all)
+	}
+	all = slices.Insert(all, i, s)
 	l.segments.Store(&all)
 	return nil
 }
@@ -243,7 +248,7 @@ func (l *Log) End() Position {
 }
 
 // Synced returns the position up to which the log is durable. It never waits for the disk.
-func (l *Log) Synced() Position { return *l.synced.Load() }
+func (l *Log) Synced() Position { return l.synced.Load().To }
 
 // Read returns the bytes at e, in buf if they fit. Its errors wrap [ErrCorrupt] or [ErrUnreadable].
 func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
@@ -255,16 +260,7 @@ func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
 		buf = make([]byte, e.Length)
 	}
 	buf = buf[:e.Length]
-	if t := l.cut.Load(); t.covers(e) {
-		if l.Dropped(e) || !t.read(e, buf) {
-			return nil, fmt.Errorf("%w: %s at %d: cut off after a failed sync", ErrUnreadable, s.name, e.Offset)
-		}
-		return buf, nil
-	}
 	if n, err := s.ReadAt(buf, int64(e.Offset)); n < len(buf) {
-		if l.cut.Load().covers(e) { // just now
-			return l.Read(e, buf)
-		}
 		l.suspect.Store(s.number)
 		kind := ErrUnreadable
 		if err == io.EOF && !errors.Is(l.Err(), ErrSync) { // after a failed sync the log has cut the file short itself
@@ -291,7 +287,7 @@ func (l *Log) Append(kind Kind, meta, body []byte) (Place, error) {
 	if max(len(meta), len(body)) > MaxPartBytes {
 		return Place{}, fmt.Errorf("record of over %d bytes", MaxPartBytes)
 	}
-	h := header{kind, uint32(len(meta)), checksum(meta), uint32(len(body)), checksum(body)}
+	h := header{kind, uint32(len(meta)), checksum(meta), uint32(len(body)), coldChecksum(body)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	place, err := l.write(h, meta, body)
@@ -319,6 +315,7 @@ func (l *Log) write(h header, meta, body []byte) (Place, error) {
 		return Place{}, errors.Join(withoutPath(err), withoutPath(s.Truncate(int64(at.Offset))))
 	}
 	s.size.Add(h.recordBytes())
+	l.digest = digestWith(l.digest, l.buf[:HeaderBytes])
 	return h.place(at), nil
 }
 
@@ -373,7 +370,7 @@ func (l *Log) SyncTo(target Position) error {
 		return l.failure
 	}
 	s := l.last()
-	end := s.end()
+	end, trail := s.end(), l.trail()
 	l.syncing = true
 	l.mu.Unlock()
 	err := s.flush(end)
@@ -383,7 +380,7 @@ func (l *Log) SyncTo(target Position) error {
 	if err != nil {
 		return l.fail(err)
 	}
-	l.synced.Store(&end)
+	l.synced.Store(&trail)
 	l.standIns.forget(end)
 	seal := binary.BigEndian.AppendUint32(nil, end.Offset)
 	// The records are safe without their seal, so a full disk need not fail the sync.
@@ -411,17 +408,12 @@ func (s *segment) flush(end Position) error {
 
 // fail stops the log for good. It also cuts off what a failed sync left in
 // doubt, which a restart would otherwise find in the system's cache and trust.
-// Only what stands in for something durable stays readable: see [Log.StandIn].
 func (l *Log) fail(err error) error {
-	if s := l.last(); errors.Is(err, ErrSync) && s.number == l.Synced().Segment {
-		from := l.Synced().Offset
-		doubtful := make([]byte, s.size.Load()-from)
-		n, _ := s.ReadAt(doubtful, int64(from)) // what the system has dropped already stays unreadable
-		l.cut.Store(&tail{l.Synced(), doubtful[:n]})
-		err = errors.Join(err, s.Truncate(int64(from)))
+	if l.OnFailure != nil {
+		l.OnFailure(err)
 	}
-	if errors.Is(err, ErrSync) && l.OnFailedSync != nil {
-		l.OnFailedSync(err)
+	if s := l.last(); errors.Is(err, ErrSync) && s.number == l.Synced().Segment {
+		err = errors.Join(err, s.Truncate(int64(l.Synced().Offset)))
 	}
 	l.failure = err
 	return err
@@ -434,12 +426,9 @@ func (l *Log) Err() error {
 	return l.failure
 }
 
-// Roll starts a new segment. It syncs the old one first, so that only the last
+// Roll starts a new segment, whose number is above the given one. It syncs the old one first, so that only the last
 // can ever be torn.
-func (l *Log) Roll() error { return l.RollPast(0) }
-
-// RollPast is Roll to a segment whose number is above the given one.
-func (l *Log) RollPast(number uint32) error {
+func (l *Log) Roll(number uint32) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.syncing {
@@ -457,7 +446,7 @@ func (l *Log) RollPast(number uint32) error {
 		if err := s.flush(s.end()); err != nil {
 			return l.fail(err)
 		}
-		l.synced.Store(new(s.end()))
+		l.synced.Store(new(l.trail()))
 		next.number = max(next.number, s.number+1)
 	}
 	if l.unborn != nil && l.unborn.number == next.number {
@@ -468,8 +457,7 @@ func (l *Log) RollPast(number uint32) error {
 		l.unborn = next
 		return err
 	}
-	l.written = next.end()
-	l.synced.Store(new(l.written))
+	l.beginAt(next.end())
 	return nil
 }
 

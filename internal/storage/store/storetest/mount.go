@@ -51,7 +51,7 @@ func (m *mount) Random() (n uint64) {
 
 func (m *mount) Space() (free, total int64, err error) {
 	err = m.read(func(d *Disk) error {
-		free, total = d.free(), d.capacity
+		free, total = d.free(), d.capacity+d.others
 		return nil
 	})
 	return free, total, err

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/proof"
@@ -42,6 +43,7 @@ type contents struct {
 	table    rows
 	capacity int64
 	spare    int64
+	others   int64  // bytes beyond that, which are not the store's
 	maxFiles int    // or zero for no limit
 	next     uint64 // what Random returns next
 }
@@ -105,6 +107,9 @@ func (d *Disk) ForgetWhatSyncsFail() { d.edit(func() { d.forgets = true }) }
 // FailWrites makes every write to the log return err, or work again if err is nil.
 func (d *Disk) FailWrites(err error) { d.edit(func() { d.writeError = err }) }
 
+// ErrBadSector is what a disk says of a sector that it cannot read.
+const ErrBadSector = syscall.EIO
+
 // FailReads has f say whether each read of n bytes of the log fails. With nil, all work again.
 func (d *Disk) FailReads(f func(file string, offset int64, n int) error) {
 	d.edit(func() { d.readError = f })
@@ -141,6 +146,9 @@ func (d *Disk) Stall() (stalled <-chan struct{}, resume func()) {
 
 // SetCapacity sets the size of the disk, which may be less than is in use.
 func (d *Disk) SetCapacity(n int64) { d.edit(func() { d.capacity = n }) }
+
+// Crowd makes the disk ten times as large, and fills all the new room with other files.
+func (d *Disk) Crowd() { d.edit(func() { d.others = 9 * d.capacity }) }
 
 // SetMaxFiles sets how many inodes the disk has, or lifts the limit if n is zero. Saving the index needs some for a moment.
 func (d *Disk) SetMaxFiles(n int) { d.edit(func() { d.maxFiles = n }) }

@@ -1,0 +1,175 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// Mending uploads only bytes whose hash the archive has already published. So a wrong or a changed copy can neither spoil nor leak anything.
+
+func checkCopy(path string) error {
+	if _, err := os.Stat(path); path != "" && err != nil {
+		return fmt.Errorf("%w: the copy to repair from: %w", client.ErrBadInput, err)
+	}
+	return nil
+}
+
+// places returns where the copy of what has a name may be.
+func (c *audit) places(name string) []string {
+	if local, err := filepath.Localize(name); err == nil {
+		return []string{c.RepairFrom, filepath.Join(c.RepairFrom, local)}
+	}
+	return []string{c.RepairFrom}
+}
+
+// mend uploads what the audit did not find and the copy has, and returns how many bytes that was.
+// It passes over what was tried before, by the names of their blocks, and adds to those.
+func (c *audit) mend(ctx context.Context, tried map[string]bool) (uploaded int64, err error) {
+	for name, w := range c.unheldBlocks {
+		if data := c.copyOf(name, w); data != nil && !tried[name] {
+			// A writer who has come in between has made this revision an old one.
+			_, err := c.archive.Commit(ctx, Commit{Name: name, Data: data, Base: w.Revision})
+			if errors.Is(err, ErrChunkGone) { // it stays lost
+				continue
+			} else if err != nil && !errors.Is(err, client.ErrConflict) {
+				return 0, err
+			}
+			tried[name], uploaded = true, uploaded+int64(len(data))
+		}
+	}
+	m := &mender{missing: c.unheld, wanted: maps.Clone(c.unheld), tried: tried, archive: c.archive, uploads: newTransfers(ctx)}
+	maps.DeleteFunc(m.wanted, func(id ChunkID, _ bool) bool { return tried[id.names()[0]] })
+	for _, name := range slices.Sorted(maps.Keys(c.folders)) {
+		if len(m.wanted) == 0 || err != nil {
+			break
+		}
+		if f := (&Folder{Manifest: *c.folders[name], Name: name, archive: c.archive}); f.root != nil {
+			err = m.folder(f, c.places(name), c.plights)
+		}
+	}
+	err = m.uploads.finish(err)
+	return uploaded + m.uploaded, err
+}
+
+// copyOf returns the bytes of a block's revision, if the copy has them.
+func (c *audit) copyOf(name string, w *client.Whereabouts) []byte {
+	for _, path := range c.places(name) {
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() == int64(w.Size) {
+			if data, err := os.ReadFile(path); err == nil && proof.ContentRoot(data) == w.Content {
+				return data
+			}
+		}
+	}
+	return nil
+}
+
+// A mender cuts files into chunks as Add did, and uploads those that are wanted.
+type mender struct {
+	archive  *Archive
+	uploads  transfers
+	missing  map[ChunkID]bool // when it began
+	wanted   map[ChunkID]bool // those of them that it has yet to upload
+	tried    map[string]bool
+	space    Space // of the chunks that it is cutting
+	uploaded int64
+}
+
+// save is a sink.
+func (m *mender) save(chunk []byte, _ bool) (blob, error) {
+	b := blob{size: int64(len(chunk)), ChunkID: ChunkID{m.space, proof.ContentRoot(chunk)}}
+	if !m.wanted[b.ChunkID] {
+		return b, context.Cause(m.uploads.ctx)
+	}
+	delete(m.wanted, b.ChunkID)
+	m.tried[b.names()[0]], m.uploaded = true, m.uploaded+b.size
+	u := &uploader{AddOptions: AddOptions{Resend: true, Progress: new(Progress)}, archive: m.archive, space: m.space, spare: room{}.slack(0, false), uploads: m.uploads, sent: recent.New[proof.Hash, bool](2)}
+	return u.save(chunk, false)
+}
+
+// folder looks for a folder's missing chunks in each of some places. What it cannot read there stays missing.
+func (m *mender) folder(f *Folder, places []string, plights map[string]plight) error {
+	var damaged [][]Entry // each is a large file, or all the files of a pack
+	var lacksPages bool
+	w := walk{source: f.source(m.uploads.ctx)}
+	w.source.fetch = func(b blob) ([]byte, error) {
+		if m.missing[b.ChunkID] {
+			return nil, errUnheld
+		}
+		return m.archive.Chunk(m.uploads.ctx, b.ChunkID)
+	}
+	w.unlisted = func(iter.Seq[string], error) error { lacksPages = true; return nil }
+	w.visit = func(e Entry) error {
+		if n := len(damaged); e.Size == 0 || max(plights[f.Name], plights[f.Name+"/"+e.Path]) < unknown {
+			return nil
+		} else if n > 0 && e.offset > 0 {
+			damaged[n-1] = append(damaged[n-1], e)
+		} else {
+			damaged = append(damaged, []Entry{e})
+		}
+		return nil
+	}
+	if err := f.walk(m.uploads.ctx, w, f.Top()); err != nil && !errors.Is(err, ErrFormat) {
+		return err
+	}
+	for _, place := range places {
+		tree, err := openTree(place)
+		if err != nil {
+			continue
+		}
+		for _, files := range damaged {
+			m.space = files[0].content.Space
+			_ = m.content(tree, files)
+		}
+		if m.space = f.space; lacksPages { // a page has times and permissions too, so only the whole tree can give it
+			if all := newTreeWriter(m.save); tree.copyTo(m.uploads.ctx, all, AddOptions{}) == nil {
+				_, _ = all.finish()
+			}
+		}
+		tree.root.Close()
+	}
+	return context.Cause(m.uploads.ctx)
+}
+
+// content makes the chunks of one large file, or the pack of some small ones.
+func (m *mender) content(tree *diskTree, files []Entry) error {
+	if !files[0].packed {
+		large := blobWriter{save: m.save}
+		err := tree.read(files[0], &large)
+		if err == nil {
+			_, err = large.finish()
+		}
+		return err
+	}
+	var pack bytes.Buffer
+	for _, e := range files {
+		if err := tree.read(e, &pack); err != nil {
+			return err
+		}
+	}
+	_, err := m.save(pack.Bytes(), true)
+	return err
+}
+
+// read copies the file that has an entry's path, as far as the entry's size.
+func (t *diskTree) read(e Entry, to io.Writer) error {
+	file, _, err := openFile(t.root, cmp.Or(t.lone, e.Path))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(to, io.LimitReader(file, e.Size))
+	return err
+}

@@ -1,0 +1,313 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternpost.org/lanternpost/internal/protocol/client/catalogue"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/reclaim"
+	"lanternpost.org/lanternpost/internal/protocol/common/retention"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A Layout says how some of a collection's blocks, its chunks, are named by the content of others. A chunk is erased when nothing
+// names it any more, and never by an order alone. Package archive has the layout of folders, and its calls are the ones to use if a collection has any.
+//
+// Whoever writes such blocks must keep two rules. It relies on a chunk only if it has written it, or a fresh read has shown
+// it. And it saves a block on condition of the very revision that it read before that, with IfRevision or IfUnwritten.
+type Layout interface {
+	// Chunk returns the id of the chunk that a block is for, and its space, with which the block's name begins. Both are empty for other blocks.
+	Chunk(name string) (id, space string)
+	// Space returns the space in which a block's chunks are put until one of its revisions names another.
+	Space(name string) string
+	// Begun returns names that may have chunks, and no revision yet. A space that no known name leads to is left alone.
+	Begun() ([]string, error)
+	// Enrolled returns the names that have been recorded as users of a space which is not their own, or fails if it may miss one.
+	// A writer must record its name before it relies on any chunk there. The empty space stands for the names that may use any.
+	Enrolled(space string) ([]string, error)
+	// TrustsListing reports whether chunks may be erased in a space that follows from no name, so that only a listing can find its users.
+	TrustsListing() bool
+	// Holds reports whether a revision of a chunk's block has the chunk's bytes.
+	Holds(name string, revision proof.Revision) (bool, error)
+	// Walker returns a function that visits the chunks which a revision names, and returns their space, if it has one. The
+	// function is called concurrently. It may pass over what it has visited before, and must fail if it may have missed anything else.
+	Walker() func(name string, revision proof.Revision, size int, visit func(id string)) (space string, err error)
+}
+
+// A Reviver is a [Layout] in which a revision can delete earlier ones by its content, as an S3 object's can. [Client.Cancel] undoes that too.
+type Reviver interface {
+	// Revival returns zero for a block that needs no more than any other.
+	Revival(name string) (Revival, error)
+}
+
+// A Revival is what a cancel has to do for one block.
+type Revival struct {
+	Newest  proof.Revision // of the log that it was drawn from
+	Content proof.Revision // that is to be the newest again
+	Any     bool           // something comes back, though no order may wait
+}
+
+// ErrListingOnly is among the [Reclaimed.Kept] for chunks whose users only a listing can find.
+var ErrListingOnly = reclaim.ErrListingOnly
+
+// Reclaimed is what [Client.Reclaim] has done, and left.
+type Reclaimed struct {
+	FreedBytes   int64     // as a quota counts them
+	WaitingBytes int64     // what a later call can free
+	Next         time.Time // about when that first has something to do; zero if nothing waits
+	Kept         []error   // why something was left alone, or could not be done
+}
+
+// Reclaim erases what has been deleted or pruned for the collection's retention. It also orders the chunks deleted that nothing needs,
+// so that a later call can erase them, and takes back any order on one that is needed. It is safe to interrupt, and to run beside writers and itself.
+//
+// If only is not empty, it changes just that block and its chunks. A client with the recovery key must give one, and erases without waiting.
+func (c *Client) Reclaim(ctx context.Context, layout Layout, only string) (Reclaimed, error) {
+	s, err := c.newSweep(ctx, layout, only)
+	switch {
+	case err != nil:
+		return Reclaimed{}, err
+	case !s.Scope.Prunes:
+		return Reclaimed{}, errMayNotPrune
+	case !s.Rules.Entry.Recovers(c.writer.Key(), s.Rules.Date):
+	case only == "":
+		return Reclaimed{}, fmt.Errorf("%w: the recovery key erases at once, and so only what is named", ErrBadInput)
+	default:
+		s.Rules.Entry.Retention = record.Retention{Chosen: true}
+	}
+	return reclaimed(s.Run())
+}
+
+// Tend orders those of a block's chunks deleted that it no longer needs, which hides them and begins their retention, and takes back the
+// orders on those that it does. Call it after a delete, a prune or a cancel. It does nothing for a key that may not prune chunks.
+func (c *Client) Tend(ctx context.Context, layout Layout, name string) (Reclaimed, error) {
+	s, err := c.newSweep(ctx, layout, name)
+	if err != nil || !s.Scope.Prunes {
+		return Reclaimed{}, err
+	}
+	return reclaimed(s.Tend())
+}
+
+// Cancel takes back the orders that wait on a block, and returns how many there were. If it is deleted, it gets its last content back.
+func (c *Client) Cancel(ctx context.Context, layout Layout, name string) (int, error) {
+	return c.CancelSome(ctx, layout, name, Choice{})
+}
+
+// CancelSome is Cancel for the orders that a Choice picks. The others stay, and begin their wait anew.
+// They become void if one of another key reaches further than the owner's own. It is one write, and so safe to interrupt.
+func (c *Client) CancelSome(ctx context.Context, layout Layout, name string, choice Choice) (_ int, err error) {
+	defer annotate(&err, "cancel", name)
+	if _, _, err := c.resolve(name); err != nil {
+		return 0, err
+	}
+	s, err := c.newSweep(ctx, layout, name)
+	if err != nil {
+		return 0, err
+	} else if !s.Scope.Prunes {
+		return 0, errMayNotPrune
+	}
+	var unread error
+	if r, ok := layout.(Reviver); ok {
+		var revival Revival
+		if revival, unread = r.Revival(name); unread != nil { // which must not keep an erasure from being stopped
+			unread = fmt.Errorf("any orders are cancelled, but some version could not be read, so an older one may now be current: %w", unread)
+		}
+		s.Revival = reclaim.Revival(revival)
+	}
+	var chosen func(proof.Key, proof.Time) bool
+	if choice != (Choice{}) {
+		chosen = func(writer proof.Key, stamped proof.Time) bool {
+			return choice.Has(Order{Writer: writer, Stamped: stamped})
+		}
+	}
+	n, err := s.Cancel(chosen)
+	return n, cmp.Or(err, unread)
+}
+
+// A Choice picks some orders. The zero value picks all.
+type Choice struct {
+	By    proof.Key // only this key's
+	Since time.Time // only those that were stamped then or later. A stamp comes within minutes, and no writer can backdate it.
+}
+
+// Has reports whether an order is picked.
+func (c Choice) Has(o Order) bool {
+	return (c.By == proof.Key{} || c.By == o.Writer) && !o.Stamped.Std().Before(c.Since)
+}
+
+// An Order is a delete or a prune that has not been carried out, or all the like orders on one block's chunks.
+type Order struct {
+	Name     string
+	Revision proof.Revision // that carries it; zero for chunks
+	KeepFrom proof.Revision // of a prune
+	Chunks   int
+	Needed   bool  // a kept revision needs those chunks, so the order is a mistake or an attack; [Client.Reclaim] takes it back
+	Spare    bool  // those chunks have been written again, and only their older copies are to go
+	Bytes    int64 // that it would erase
+	Writer   proof.Key
+	Void     bool       // its writer has lost the right to give it, or has imported it from another key, so nothing is erased by it
+	Due      proof.Time // from when it can be carried out; an estimate during its first minutes
+	Stamped  proof.Time // soon after it was given, or the present while it has no stamp; of chunks, the latest
+}
+
+// Orders lists the orders that wait. If the error is a [Caveat], the list is returned too, and may lack some.
+func (c *Client) Orders(ctx context.Context, layout Layout) ([]Order, error) {
+	s, err := c.newSweep(ctx, layout, "")
+	if err != nil {
+		return nil, err
+	}
+	waiting, doubts, err := s.Orders()
+	if err != nil {
+		return nil, err
+	}
+	orders := make([]Order, len(waiting))
+	for i, w := range waiting {
+		orders[i] = Order(w)
+	}
+	return orders, Caveat{Unconfirmed: len(doubts) > 0, Gap: s.SawGap()}.Err()
+}
+
+func reclaimed(r reclaim.Result, err error) (Reclaimed, error) {
+	out := Reclaimed{FreedBytes: r.FreedBytes, WaitingBytes: r.WaitingBytes}
+	if r.Next != 0 {
+		out.Next = r.Next.Std()
+	}
+	for _, doubt := range r.Kept {
+		if doubt.Name != "" {
+			doubt.Why = fmt.Errorf("%q: %w", doubt.Name, doubt.Why)
+		}
+		out.Kept = append(out.Kept, doubt.Why)
+	}
+	return out, err
+}
+
+func (c *Client) newSweep(ctx context.Context, layout Layout, only string) (*reclaim.Sweep, error) {
+	rules, err := c.rules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sawGap := new(atomic.Bool)
+	s := &reclaim.Sweep{Collection: swept{c.AllowCaveats(), ctx, layout, sawGap}, SawGap: sawGap.Load, Layout: layout, Rules: rules, Only: only}
+	if c.mayPrune() {
+		s.Scope, _ = rules.Entry.ScopeOf(c.writer.Key(), rules.Date)
+	}
+	return s, nil
+}
+
+// swept is a client as a [reclaim.Collection].
+type swept struct {
+	client *Client
+	ctx    context.Context
+	layout Layout
+	sawGap *atomic.Bool // if it is not nil, a listing with a gap sets it
+}
+
+// in returns the client for a block. Chunks have no floors.
+func (s swept) in(name string) *Client {
+	if s.layout == nil {
+		return s.client
+	} else if id, _ := s.layout.Chunk(name); id != "" {
+		return s.client.WithoutFloors()
+	}
+	return s.client
+}
+
+func (s swept) Names(prefix string) (names []wire.Named, confirmed bool, _ error) {
+	confirmed = true
+	for o := (ListOptions{Prefix: prefix, Limit: s.client.LongPage(s.ctx), Deleted: true, pasts: true}); ; {
+		page, err := s.client.List(s.ctx, o)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, e := range page.Entries {
+			names = append(names, wire.Named{Name: e.Name, Revision: e.Revision, Size: uint32(e.Size), Deleted: e.Deleted, Past: e.past})
+		}
+		if page.Caveat.Gap && s.sawGap != nil {
+			s.sawGap.Store(true)
+		}
+		if confirmed, o.After = confirmed && !page.Caveat.Unconfirmed, page.Next; o.After == "" {
+			return names, confirmed, nil
+		}
+	}
+}
+
+// logTries lets a sweep over many blocks outlast a handover.
+const logTries = 3
+
+func (s swept) Log(name string) (log []proof.Verified, gap proof.Gap, err error) {
+	for range logTries {
+		if log, gap, err = s.in(name).proofs(s.ctx, name, LogOptions{}); !errors.Is(err, quorum.ErrUnconfirmed) {
+			break
+		}
+	}
+	return reclaim.OrEmpty(log, gap, err)
+}
+
+func (s swept) Unfinished() (found []*proof.Proposal) {
+	var mu sync.Mutex
+	cohorts := s.client.newListing(s.ctx, ListOptions{})
+	cohorts.instead = func(route *wire.Route) bool {
+		link, end := s.client.network.link(s.ctx)
+		defer end()
+		some := catalogue.Unfinished(link, s.client.network.verifier, route, s.client.collection)
+		mu.Lock()
+		defer mu.Unlock()
+		found = append(found, some...)
+		return true
+	}
+	_ = cohorts.run() // which has heard no page
+	return found
+}
+
+func (s swept) Bury(name string, change proof.Change) error {
+	rand.Read(change.ID[:len(change.ID)/2])
+	_, err := s.in(name).write(s.ctx, name, change, nil, PutOptions{})
+	return err
+}
+
+func (s swept) Write(name string, change proof.Change, from proof.Revision) error {
+	var data []byte
+	if !change.Deleted {
+		b, err := s.in(name).Get(s.ctx, name, GetOptions{Revision: from, Hidden: true})
+		if err != nil {
+			return err
+		}
+		data = b.Data
+	}
+	random := change.ID[:len(change.ID)/2]
+	if retention.IsDisowned(change.ID) {
+		random = change.ID[len(retention.DisownedMark):]
+	}
+	rand.Read(random)
+	_, err := s.in(name).order(s.ctx, name, change, data)
+	return err
+}
+
+func (s swept) Permit(name string, change proof.Change) error {
+	return s.client.permit(s.ctx, name, change)
+}
+
+// sweptAtOnce is how many blocks a sweep works on at a time.
+const sweptAtOnce = 32
+
+func (swept) Each(n int, f func(i int)) { concurrently(n, f) }
+
+func concurrently(n int, f func(i int)) {
+	var group errgroup.Group
+	group.SetLimit(sweptAtOnce)
+	for i := range n {
+		group.Go(func() error { f(i); return nil })
+	}
+	_ = group.Wait()
+}

@@ -1,0 +1,48 @@
+package s3
+
+import (
+	"context"
+	"time"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// bounded is a client whose calls each end after a timeout, unless that is zero.
+type bounded struct {
+	client  *client.Client
+	timeout time.Duration
+}
+
+func (b bounded) Collection() proof.Key  { return b.client.Collection() }
+func (b bounded) WithoutFloors() bounded { return bounded{b.client.WithoutFloors(), b.timeout} }
+
+func (b bounded) Get(ctx context.Context, name string, o client.GetOptions) (*client.Block, error) {
+	ctx, cancel := client.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.client.Get(ctx, name, o)
+}
+
+func (b bounded) Put(ctx context.Context, name string, data []byte, o client.PutOptions) (*client.Block, error) {
+	ctx, cancel := client.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.client.Put(ctx, name, data, o)
+}
+
+func (b bounded) Delete(ctx context.Context, name string, o client.PutOptions) (*client.Block, error) {
+	ctx, cancel := client.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.client.Delete(ctx, name, o)
+}
+
+func (b bounded) LogWith(ctx context.Context, name string, o client.LogOptions) ([]*client.Block, error) {
+	ctx, cancel := client.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.client.LogWith(ctx, name, o)
+}
+
+func (b bounded) List(ctx context.Context, o client.ListOptions) (*client.Listing, error) {
+	ctx, cancel := client.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.client.List(ctx, o)
+}

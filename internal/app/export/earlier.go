@@ -1,0 +1,92 @@
+package export
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A Loss is a revision that may have been saved, and of which the export has no valid proof.
+type Loss struct {
+	Name string `json:"name"` // empty if that is lost too
+	File string `json:"file"`
+}
+
+func (l Loss) String() string {
+	_, revision, _ := parseStem(l.File)
+	return fmt.Sprintf("revision %v of %.80q is left out, since its proof is damaged or gone (%s)", revision, cmp.Or(l.Name, "?"), l.File)
+}
+
+func parseStem(stem string) (block proof.BlockID, revision proof.Revision, ok bool) {
+	fields := strings.Split(stem, "-")
+	ok = len(fields) == 3 && block.UnmarshalText([]byte(fields[0])) == nil && revision.UnmarshalText([]byte(fields[1])) == nil
+	return block, revision, ok
+}
+
+// addEarlier adds the revisions that only the folder has, and notes those that it has had and lost.
+// It goes by their files, so that it also mends a damaged index.
+func (e *Export) addEarlier(earlier index) error {
+	verifier, err := e.verifier()
+	files, unread := os.ReadDir(e.Dir)
+	if err := errors.Join(err, unread); err != nil {
+		return err
+	}
+	entries, lost := make(map[string]entry), make(map[string]string) // by file; lost has the names
+	for _, l := range slices.Concat(earlier.Lost, e.Lost) {
+		lost[l.File] = l.Name
+	}
+	for _, b := range earlier.Blocks {
+		for _, en := range b.Revisions {
+			entries[en.File], lost[en.File] = en, b.Name
+		}
+	}
+	proven := make(map[string]bool)
+	for _, r := range slices.Concat(e.Blocks...) {
+		proven[stemOf(r.Ref())] = true
+	}
+	var more []*client.Remnant
+	for _, file := range files {
+		stem, ok := strings.CutSuffix(file.Name(), ".proof")
+		if !ok || proven[stem] {
+			continue
+		} else if r, err := e.load(verifier, entry{File: stem, Anchored: entries[stem].Anchored}); err == nil {
+			r.Unsaved = entries[stem].Unsaved || e.isSureOf(r.Ref().Block)
+			more, proven[stem] = append(more, r), true
+		} else if _, named := lost[stem]; !named && err != errForeign {
+			lost[stem] = ""
+		}
+	}
+	e.Add(more)
+	maps.DeleteFunc(lost, func(stem, _ string) bool { return proven[stem] || entries[stem].Unsaved })
+	e.setLost(lost)
+	return nil
+}
+
+// isSureOf reports whether a block's cohort has shown that it has listed all that it saved.
+func (e *Export) isSureOf(block proof.BlockID) bool {
+	unsure, gap := e.Doubts(block)
+	return unsure == nil && !gap
+}
+
+// setLost leaves out the revisions that have been pruned, or were never saved.
+func (e *Export) setLost(names map[string]string) {
+	keptFrom := make(map[proof.BlockID]proof.Revision)
+	for _, r := range slices.Concat(e.Blocks...) {
+		if from := r.Proof().Proposal.KeepFrom; from.After(keptFrom[r.Ref().Block]) {
+			keptFrom[r.Ref().Block] = from
+		}
+	}
+	e.Lost = nil
+	for _, stem := range slices.Sorted(maps.Keys(names)) {
+		if block, revision, ok := parseStem(stem); ok && !e.isSureOf(block) && !keptFrom[block].After(revision) {
+			e.Lost = append(e.Lost, Loss{strings.ToValidUTF8(names[stem], "?"), stem})
+		}
+	}
+}

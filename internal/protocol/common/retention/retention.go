@@ -1,0 +1,126 @@
+// Package retention says which orders stand in a block's history, and what they allow to be erased.
+//
+// An order is a revision: a tombstone, or one that hides older revisions. It erases nothing. Only a later revision with
+// KeepFrom does, and members vote for that only once the order has stood for the collection's retention. The wait is counted
+// from the order's stamp, which no writer can backdate. Members and clients go by the same rules, which are here.
+//
+// See journal/retention.md.
+package retention
+
+import (
+	"fmt"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// An Order asks for a block's older revisions to be erased once the retention has passed.
+type Order struct {
+	Revision proof.Revision // that carries it
+	Below    proof.Revision // all before this one are to go
+	Hides    bool           // readers pass over them meanwhile; a plain delete leaves them in the log
+	Writer   proof.Key
+	Stamped  proof.Time // zero until it has a stamp that is vouched for
+	Disowned bool       // its write's id begins with [DisownedMark]
+}
+
+// DisownedMark begins the write id of an order that its writer only passes on, as an import does with another key's. Such an order is void.
+// One random id in four billion begins so too. That order is listed as void, and can be given again.
+const DisownedMark = "void"
+
+// IsDisowned reports whether a write's id begins with [DisownedMark].
+func IsDisowned(id proof.WriteID) bool { return string(id[:len(DisownedMark)]) == DisownedMark }
+
+// Standing returns, newest first, the orders that have not been cancelled. A delete also ends when its block is written again.
+// The history is newest first. It may leave out plain revisions, other than those down to the newest that is no tombstone.
+func Standing(history []proof.Verified) (orders []Order) {
+	deleted := true
+	for _, v := range history {
+		p := &v.Proof().Proposal
+		o := Order{Revision: p.Revision, Writer: p.Writer(), Disowned: IsDisowned(p.ID)}
+		if v.Stamped() {
+			o.Stamped = v.Proof().Stamp.Anchor.Epoch.Time
+		}
+		if deleted = deleted && p.Deleted; deleted && p.OrdersDelete() {
+			o.Below = p.Revision.Next()
+			orders = append(orders, o)
+		}
+		if !p.HideBelow.IsZero() {
+			o.Below, o.Hides = p.HideBelow, true
+			orders = append(orders, o)
+		}
+		if p.Cancels {
+			break
+		}
+	}
+	return orders
+}
+
+// HiddenBelow returns the oldest revision that some orders leave readers to see, or zero if they hide none.
+func HiddenBelow(orders []Order) proof.Revision {
+	return Reach(orders, func(o Order) bool { return o.Hides })
+}
+
+// Reach returns the highest Below of the orders that count, or zero if none does.
+func Reach(orders []Order, counts func(Order) bool) (below proof.Revision) {
+	for _, o := range orders {
+		if o.Below.After(below) && counts(o) {
+			below = o.Below
+		}
+	}
+	return below
+}
+
+// Rules are those of one collection at one date.
+type Rules struct {
+	Entry  *record.Collection
+	Timing *proof.Timing
+	Date   proof.Time
+}
+
+// Period returns the collection's retention.
+func (r Rules) Period() proof.Duration { return r.Entry.Retention.Under(r.Timing) }
+
+// Void reports whether an order's writer could no longer give it, gave it by an earlier grant, or has disowned it. Nothing is erased by such an order,
+// so to replace a stolen key stops all that the thief has ordered, even what nobody has found.
+func (r Rules) Void(name string, o Order) bool {
+	scope, writes := r.Entry.ScopeOf(o.Writer, r.Date)
+	return o.Disowned || !writes || o.Stamped != 0 && o.Stamped < r.Entry.GrantedAt(o.Writer) || o.Hides && !scope.Prunes || !scope.Covers(name, &proof.Change{Deleted: true})
+}
+
+// Due returns when an order will have waited long enough, or false if its wait has not begun.
+func (r Rules) Due(o Order) (proof.Time, bool) { return o.Stamped.Add(r.Period()), o.Stamped != 0 }
+
+// Exempt reports whether a key may erase without an order, and without a wait.
+func (r Rules) Exempt(writer proof.Key) bool {
+	return r.Period() == 0 || r.Entry.Recovers(writer, r.Date)
+}
+
+// Erasable returns the revision below which a block's orders allow it to be erased now.
+func (r Rules) Erasable(name string, orders []Order) proof.Revision {
+	return Reach(orders, func(o Order) bool {
+		due, dated := r.Due(o)
+		return (r.Period() == 0 || dated && due <= r.Date) && !r.Void(name, o)
+	})
+}
+
+// Check says why a member may not vote for a change by a writer of the collection. It calls standing only for one that erases.
+func (r Rules) Check(bid *proof.Bid, change *proof.Change, standing func() ([]Order, error)) error {
+	switch scope, _ := r.Entry.ScopeOf(bid.Writer(), r.Date); {
+	case !scope.Covers(bid.Name, change):
+		return fmt.Errorf("%w: this key's grant is only for names that begin with %q", wire.ErrForbidden, scope.Prefix)
+	case change == nil || !change.IsOrder():
+		return nil
+	case !scope.Prunes:
+		return fmt.Errorf("%w: this key's grant has no right to prune", wire.ErrForbidden)
+	case change.KeepFrom.IsZero() || r.Exempt(bid.Writer()):
+		return nil
+	}
+	orders, err := standing()
+	if err == nil && change.KeepFrom.After(r.Erasable(bid.Name, orders)) {
+		err = fmt.Errorf("%w: no order to erase the revisions before %v has stood for %v", wire.ErrRetained, change.KeepFrom, time.Duration(r.Period()))
+	}
+	return err
+}

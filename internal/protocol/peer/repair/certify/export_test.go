@@ -1,0 +1,3 @@
+package certify
+
+const WritersTime = writersTime
