@@ -26,14 +26,24 @@ func init() {
 type Standing struct {
 	Term proof.Term // the newest that it knows of
 	Open bool       // it is a ready member of that term, and holds a lease
+	// Stayed says that it is not open, but holds a lease, and has kept its seat ever since a term in which it was ready.
+	// Only the [Head] of a newest revision says so, and a [Settled].
+	Stayed bool
 }
+
+// Vouches reports whether the peer's word on a block's newest revision counts in a term.
+func (s Standing) Vouches(term proof.Term) bool { return s.Term == term && (s.Open || s.Stayed) }
 
 func (s *Standing) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Term)
 	c.Bool(&s.Open)
+	c.Bool(&s.Stayed)
 }
 
 // Query asks for a block's newest revision. The reply is a Head.
+//
+// A peer that cannot send the proof that it is asked for must fail a query without TakesCaches.
+// Readers take it for a liar if it names a revision in reply to that, and leaves the proof out.
 type Query struct {
 	Block       proof.BlockID
 	Revision    proof.Revision // if set, ask for this one and not the newest

@@ -188,7 +188,7 @@ func (m *Publish) Code(c *codec.Coder) {
 // Settled is a member's word to a reader on whether a revision will last.
 type Settled struct {
 	Standing
-	// Keeps says that the proof is synced, and that the member has either the bytes or no newer revision. It counts only if the term is open.
+	// Keeps says that the proof is synced, and that the member has either the bytes or no newer revision. It counts only if the member vouches for the term.
 	Keeps bool
 	// Certificate is the one that the member has, if any. It has not been checked.
 	Certificate *proof.Certificate

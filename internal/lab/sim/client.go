@@ -99,7 +99,7 @@ func (c *client) read(t *task, name string) (fresh bool) {
 	block := c.block(name)
 	q, before := quorum.Read{Block: block, Floor: c.floor(block)}, len(c.truth.saved)
 	freshBefore := c.truth.fresh
-	heads := &headCount{Link: t, open: make(map[proof.Term][]proof.Key)}
+	heads := &headCount{Link: t, open: make(map[proof.Term][]proof.Key), genesis: c.genesis}
 	reading, err := c.quorum.Read(heads, q)
 	switch {
 	case err == nil && reading.Fresh:
@@ -115,6 +115,12 @@ func (c *client) read(t *task, name string) (fresh bool) {
 	}
 	if reading.Gap {
 		c.note("read with a gap", c, name)
+	}
+	if reading.Fresh && heads.stayed {
+		c.note("fresh amid a handover", c, name)
+	}
+	if reading.Fresh && heads.caught {
+		c.note("fresh beside a caught liar", c, name)
 	}
 	if (err != nil || reading.Fresh) && heads.most < c.genesis.Threshold {
 		c.violate("a read was settled at %v on the word of %d members", reading.Revision(), heads.most)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum/tally"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -13,17 +14,18 @@ import (
 // Few clients call at the worst moment and hear from the worst quorum. So the judge
 // also looks into the members, for any quorum that would mislead a client who did.
 
-// An openTerm is one that some honest member has open for a block.
+// An openTerm is one that some honest member has open for a block, or vouches for to readers.
 type openTerm struct {
 	*proof.Charter
 	honest []*peer // who have it open
+	stayed []*peer // who vouch to readers while they take over
 	liars  int     // who will say that they have
 }
 
 func (w *world) openTerms(block proof.BlockID) (terms []*openTerm) {
 	for _, p := range w.peers {
-		standing, _ := p.Member.Standing(block)
-		if !p.up || p.liar != nil || !standing.Open {
+		standing := p.Member.ReadersStanding(block)
+		if !p.up || p.liar != nil || !standing.Vouches(standing.Term) {
 			continue
 		}
 		i := slices.IndexFunc(terms, func(o *openTerm) bool { return o.Term == standing.Term })
@@ -31,7 +33,11 @@ func (w *world) openTerms(block proof.BlockID) (terms []*openTerm) {
 			ch := &p.Member.Route(block).Charter.Charter
 			i, terms = len(terms), append(terms, &openTerm{Charter: ch, liars: w.liarsIn(ch)})
 		}
-		terms[i].honest = append(terms[i].honest, p)
+		if standing.Open {
+			terms[i].honest = append(terms[i].honest, p)
+		} else {
+			terms[i].stayed = append(terms[i].stayed, p)
+		}
 	}
 	return terms
 }
@@ -51,19 +57,20 @@ func (w *world) judgeQuorums() {
 		block := w.block(name)
 		terms := w.openTerms(block)
 		for _, o := range terms {
-			if len(o.honest)+o.liars < w.genesis.Threshold {
+			vouching := slices.Concat(o.honest, o.stayed)
+			if len(vouching)+o.liars < w.genesis.Threshold {
 				continue
 			}
-			if i := slices.IndexFunc(terms, func(later *openTerm) bool { return later.Term > o.Term }); i >= 0 {
+			if i := slices.IndexFunc(terms, func(later *openTerm) bool { return later.Term > o.Term && len(later.honest) > 0 }); i >= 0 {
 				w.violate("term %d still has a quorum, though term %d is open at %v", o.Term, terms[i].Term, terms[i].honest)
 			}
-			if saved := w.truth.newestSaved(block); w.overlooks(o, block, saved, newestProof) {
+			if saved := w.truth.newestSaved(block); w.overlooks(o, vouching, block, saved, newestProof) {
 				w.violate("a quorum of term %d would tell a reader nothing of %v, which was saved", o.Term, saved)
 			}
-			if fresh := newestOf(w.truth.fresh, block); w.overlooks(o, block, fresh, newestProof) {
+			if fresh := newestOf(w.truth.fresh, block); w.overlooks(o, vouching, block, fresh, newestProof) {
 				w.violate("a quorum of term %d would tell a reader nothing of %v, which a fresh read has returned", o.Term, fresh)
 			}
-			if provable := w.truth.newestProvable(name); w.overlooks(o, block, provable, highestItem) {
+			if provable := w.truth.newestProvable(name); w.overlooks(o, o.honest, block, provable, highestItem) {
 				w.violate("a quorum of term %d would tell a writer nothing of %v, which can be proven", o.Term, provable)
 			}
 		}
@@ -80,12 +87,12 @@ func highestItem(top store.Top) proof.Revision {
 }
 
 // overlooks reports whether t members of a term would show less than a revision, and no gap says that they may.
-func (w *world) overlooks(o *openTerm, block proof.BlockID, revision proof.Revision, shown func(store.Top) proof.Revision) bool {
+func (w *world) overlooks(o *openTerm, honest []*peer, block proof.BlockID, revision proof.Revision, shown func(store.Top) proof.Revision) bool {
 	if o.Gap.Hides(revision) {
 		return false
 	}
 	ignorant := o.liars
-	for _, p := range o.honest {
+	for _, p := range honest {
 		if top, _ := p.store.Top(block); revision.After(shown(top)) && (top.Lost.IsZero() || p.vouchesFor(block)) {
 			ignorant++
 		}
@@ -95,22 +102,34 @@ func (w *world) overlooks(o *openTerm, block proof.BlockID, revision proof.Revis
 
 func (p *peer) vouchesFor(block proof.BlockID) bool {
 	head, ok := p.Member.Handle(proof.Key{}, &wire.Query{Block: block}).(*wire.Head)
-	return ok && head.Open
+	return ok && head.Vouches(head.Term)
 }
 
-// A headCount is the link of one read. It counts the peers that have told the read of an open term,
+// convicts reports whether a reader would take the sender of a reply for a liar.
+func convicts(g *proof.Genesis, request, reply wire.Message) bool {
+	q, isQuery := request.(*wire.Query)
+	head, isHead := reply.(*wire.Head)
+	return isQuery && isHead && q.WithProof && !q.TakesCaches && tally.Convicts(g, head)
+}
+
+// A headCount is the link of one read. It counts the peers that have vouched to the read for a term,
 // since a read that makes do with too few of them is nearly always right all the same.
 type headCount struct {
 	rpc.Link
 	open map[proof.Term][]proof.Key
 	most int // in any one term
+
+	genesis        *proof.Genesis
+	stayed, caught bool // some member has
 }
 
 func (h *headCount) Next(until time.Time) (rpc.Answer, bool) {
 	a, ok := h.Link.Next(until)
-	if head, isHead := a.Reply.(*wire.Head); isHead && head.Open && !slices.Contains(h.open[head.Term], a.From.ID) {
+	if head, isHead := a.Reply.(*wire.Head); isHead && head.Vouches(head.Term) && !slices.Contains(h.open[head.Term], a.From.ID) {
 		h.open[head.Term] = append(h.open[head.Term], a.From.ID)
 		h.most = max(h.most, len(h.open[head.Term]))
+		h.stayed = h.stayed || head.Stayed
 	}
+	h.caught = h.caught || convicts(h.genesis, a.Request, a.Reply)
 	return a, ok
 }

@@ -44,9 +44,9 @@ type peer struct {
 	up, leaving bool
 	rotten      bool // a bit has flipped on its disk, which a restart may bring to light
 	*dispatch.Peer
-	machine   *machine             // in runs that have an overload
-	releasing *release             // the latest round
-	open      [maxNames]proof.Term // for each block, the term that was open when the judge last looked
+	machine   *machine                // in runs that have an overload
+	releasing *release                // the latest round
+	open      [maxNames]wire.Standing // for each block, what it told readers when the judge last looked
 }
 
 func (p *peer) String() string { return p.name }
@@ -270,6 +270,10 @@ func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 // overhear tells the judge of a reply that no liar has tampered with.
 func (p *peer) overhear(from proof.Key, request, reply wire.Message) {
 	switch reply := reply.(type) {
+	case *wire.Head:
+		if p.liar == nil && convicts(p.genesis, request, reply) {
+			p.violate("%v is honest, and a reader would take it for a liar", p)
+		}
 	case *wire.Acks:
 		p.judgeSignatures(request.(*wire.AskAcks).Refs, reply)
 	case *wire.Vote:
@@ -301,15 +305,12 @@ func (p *peer) TookOver(ch *proof.Charter, whole bool) {
 	p.judgeQuorums()
 }
 
-// judgeOpenings calls the judge if a term has opened at the peer, be it by a handover or by a lease.
+// judgeOpenings calls the judge if a term has opened at the peer, be it by a handover or by a lease, or the peer has stayed for one.
 func (p *peer) judgeOpenings() {
 	for i, block := range p.blocks {
-		var open proof.Term
-		if standing, _ := p.Member.Standing(block); standing.Open {
-			open = standing.Term
-		}
-		opened := open != 0 && open != p.open[i]
-		if p.open[i] = open; opened {
+		standing := p.Member.ReadersStanding(block)
+		opened := standing.Vouches(standing.Term) && standing != p.open[i]
+		if p.open[i] = standing; opened {
 			p.judgeQuorums()
 		}
 	}

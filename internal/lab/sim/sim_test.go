@@ -49,6 +49,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "merge", "stamp", "closed term", "incomplete", "healed", "written off", "total loss", "read with a gap",
 		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation", "shed", "uplink wait", "queued at the limit", "uplink overflow",
 		"interrupted fetch", "release amid faults", "dropped proposal", "pruned", "forged order", "damaged record", "folder spared",
+		"fresh amid a handover",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)
@@ -101,6 +102,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a member that has lost a record still hands its term over", "../storage/store/lost.go", "len(lost) > 0", "len(lost) < 0"},
 		{"a conflict is reported over a revision that may not be saved", "client/quorum/conditional.go", "// Members who voted for it have the bytes,", "if true { return v, nil } //"},
 		{"a read is fresh on a proof that few members keep", "client/quorum/tally/tally.go", "return count >= t.genesis.Threshold ||", "return count > 0 ||"},
+		{"a newcomer vouches before it has taken over", "peer/cohort/staying.go", "!open && t.stayed &&", "!open &&"},
 		{"members make no certificates", "peer/repair/certify/certify.go", "if len(routes) == 0 {", "if true {"},
 		{"a member signs for bytes that it lacks", "peer/repair/certify/certify.go", "if !held[i] {", "if false {"},
 		{"a revoked writer is obeyed", "peer/membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},

@@ -94,7 +94,7 @@ func (w *write) poll(question func(seat int) wire.Message, waiting bool) error {
 		var standing wire.Standing
 		switch reply := reply.(type) {
 		case *wire.Head:
-			if standing = reply.Standing; waiting && standing == (wire.Standing{Term: w.route.Charter.Term}) {
+			if standing = reply.Standing; waiting && standing.Term == w.route.Charter.Term && !standing.Open {
 				w.link.Ask(w.route.Contact(seat), w.mayWrite(), callTimeout)
 			}
 		case *wire.Staged:

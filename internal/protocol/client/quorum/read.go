@@ -199,6 +199,10 @@ type source struct {
 	pushed    proof.Revision // the last that it was sent by read-repair
 
 	proofQuery *wire.Query // for its head and proof, if those may be held up by bytes
+
+	again         *wire.Query // see again.go
+	againAt       time.Time
+	answeredAgain bool
 }
 
 func (s *source) waiting() bool { return s.query != nil && s.head == nil && s.err == nil && !s.lead }
@@ -309,6 +313,8 @@ func (r *read) take(a rpc.Answer) {
 	case *wire.Query:
 		if s.head == nil && slices.Contains(r.queries, a.Request) || a.Request == s.proofQuery {
 			r.takeProofAlone(s, a)
+		} else if a.Request == s.again {
+			r.takeSecondHead(s, a)
 		}
 	case *wire.Publish:
 		r.pushes = max(r.pushes-1, 0)
@@ -420,13 +426,24 @@ func (r *read) lacksStamp(v proof.Verified) bool {
 func (r *read) confirmations() int { return r.tally.Confirmations(&r.route.Charter.Charter) }
 func (r *read) confirmed() bool    { return r.confirmations() >= r.genesis.Threshold }
 
+// isOpen reports whether t members have said that the route's term is open, so that it would take a write.
+func (r *read) isOpen() bool {
+	open := 0
+	for i := range r.sources {
+		if s := &r.sources[i]; s.head != nil && s.head.Open && s.head.Term == r.route.Charter.Term && r.route.Charter.Seat(s.ID) >= 0 {
+			open++
+		}
+	}
+	return open >= r.genesis.Threshold
+}
+
 // looksAbandoned reports whether so few members still stand by the route that
 // the cohort may have moved on without them. One whose earlier term is still open
 // has a lease, and so is about to hear of the route.
 func (r *read) looksAbandoned() bool {
 	loyal, term := 0, r.route.Charter.Term
 	for i := range r.sources {
-		if head := r.sources[i].head; head != nil && (head.Term == term || head.Term < term && head.Open) {
+		if head := r.sources[i].head; head != nil && (head.Term == term || head.Term < term && head.Vouches(head.Term)) {
 			loyal++
 		}
 	}
@@ -435,7 +452,7 @@ func (r *read) looksAbandoned() bool {
 
 // conclude puts the tally's result into words, and says whether another round would be pointless.
 func (r *read) conclude() (_ Reading, final bool, err error) {
-	if r.confirmed() {
+	if r.confirmed() && r.isOpen() {
 		r.route.openAt.Store(int64(r.now()))
 	}
 	result := r.tally.Result(&r.route.Charter.Charter)

@@ -66,6 +66,7 @@ func (r *read) pursue() (wake time.Time) {
 		}
 	}
 	if !confirmed {
+		wait(r.askAgain())
 		wait(r.search.pursue(r.heard <= r.genesis.Faults()))
 	}
 	if !wake.IsZero() {
@@ -161,7 +162,7 @@ func (r *read) putsOff(a rpc.Answer) bool {
 	}
 	confirming, holding := 0, 0
 	for s := range r.inRotation {
-		if h := s.head; h != nil && h.Standing == (wire.Standing{Term: r.route.Charter.Term, Open: true}) && !h.Revision.After(best.Revision()) && !s.lead {
+		if h := s.head; h != nil && h.Vouches(r.route.Charter.Term) && !h.Revision.After(best.Revision()) && !s.lead {
 			if confirming++; h.Held && h.Hash == best.Ref().Hash {
 				holding++
 			}

@@ -7,7 +7,7 @@ type Word struct {
 	// From is the oldest term that is still open to stamps. A member that has heard
 	// from the stewards since it started says at least 1, so zero means that it does not know.
 	From proof.Term
-	// Leased means that the member has the cohort's term open, so that what it has heard is up to date.
+	// Leased means that the member holds a lease in the cohort, so that what it has heard is up to date.
 	Leased bool
 }
 

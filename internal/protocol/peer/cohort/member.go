@@ -10,6 +10,7 @@
 //
 // Only an open term votes or counts. Because a voting key dies with its process,
 // a member never acts in a term of which it may have forgotten something.
+// Reads of the newest revision alone go on through a handover; see staying.go.
 //
 // The package does no I/O of its own: disk, network and clocks are passed in.
 package cohort
@@ -105,6 +106,9 @@ type term struct {
 	cleared  promises
 	past     []*wire.Route // of the terms that it has taken over from
 
+	stayed      bool          // see staying.go
+	formerLease time.Duration // the end of the last lease on a term from which it has stayed
+
 	overdrafts map[proof.Key]int      // by collection, the bytes that have been let past its quota
 	partials   map[proof.Key]*partial // by source, what the last attempt at the handover left unfinished
 
@@ -198,6 +202,7 @@ func (m *Member) learn(route *wire.Route, trustAddrs bool) (news bool, err error
 		switch other := &t.route.Charter; {
 		case !other.Prefix.Overlaps(ch.Prefix):
 		case other.Term < ch.Term:
+			m.stay(t, learned)
 			t.closed, t.reserved, t.cleared, t.partials = true, promises{}, promises{}, nil
 		default:
 			learned.closed = true

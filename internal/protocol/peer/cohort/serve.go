@@ -18,15 +18,16 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 	// Standing comes first: a term that opened after we looked at the store
 	// would vouch for a head from before its handover.
 	storeID := m.Store.ID()
-	standing, _ := m.Standing(q.Block)
+	standing := m.ReadersStanding(q.Block)
 	top, err := m.served(q.Block, q.Revision)
 	if err != nil {
 		return nil, err
 	}
 	e := top.Newest
-	standing.Open = standing.Open && top.Lost.IsZero() && m.Store.ID() == storeID // or it may have had something newer
+	whole := m.Store.ID() == storeID && top.Lost.IsZero() // or it may have had something newer
+	standing.Open, standing.Stayed = standing.Open && whole, standing.Stayed && whole && q.Revision.IsZero()
 	head := &wire.Head{Standing: standing, Revision: e.Revision, Hash: e.Hash, Size: e.Size, Held: e.Held, Forked: top.Forked}
-	head.Unsynced = standing.Open && !e.IsZero() && m.standingWith(e.Ref) != standing
+	head.Unsynced = standing.Vouches(standing.Term) && !e.IsZero() && !m.standingWith(e.Ref).Vouches(standing.Term)
 	if m.Horizons != nil {
 		head.Horizon = m.Horizons().Of(q.Block)
 	}
@@ -35,7 +36,7 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 		head.Hidden = m.hides(q.Block, q.Revision)
 	}
 	if q.WithProof && !e.IsZero() {
-		if head.Copy, err = m.copyOf(e, q.MaxBytes); head.Copy == nil { // the proof is of use without the bytes
+		if head.Copy, err = m.copyOf(e, q.MaxBytes); head.Copy == nil { // never a head without it; see [wire.Query]
 			return nil, err
 		}
 		head.Held = e.Held && (e.Size > q.MaxBytes || head.Copy.HasBytes())

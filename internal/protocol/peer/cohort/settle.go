@@ -34,14 +34,14 @@ func (m *Member) settle(p *proof.Proof) (wire.Message, error) {
 	top, topErr := m.Store.Top(ref.Block)
 	whole := cmp.Or(entryErr, topErr) == nil && (e.Held || top.Newest.Revision == ref.Revision)
 	settled.Keeps = err == nil && (pruned || whole && m.Store.ProofDurable(ref))
-	settled.Standing, _ = m.Standing(ref.Block) // last, so that whoever closes the term will find the proof
+	settled.Standing = m.ReadersStanding(ref.Block) // last, so that whoever closes the term will find the proof
 	return settled, nil
 }
 
 // standingWith returns the member's standing as of a moment when it had synced a proof, or the zero one if it has not.
 func (m *Member) standingWith(ref proof.Ref) (standing wire.Standing) {
 	if m.Store.ProofDurable(ref) {
-		standing, _ = m.Standing(ref.Block)
+		standing = m.ReadersStanding(ref.Block)
 	}
 	return standing
 }

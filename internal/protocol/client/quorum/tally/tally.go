@@ -78,6 +78,7 @@ type Tally struct {
 	keepers   []keeper
 	orderless []proof.Key // who have shown no order that prunes the named revision
 	certified []proof.Ref
+	liars     []proof.Key // see liars.go
 
 	best   proof.Verified // the highest of proven
 	served proof.Verified // the highest whose bytes are in copies
@@ -88,7 +89,7 @@ type memberHead struct {
 	*wire.Head
 }
 
-// A keeper has said, in an open term, that it keeps a revision.
+// A keeper has said, in a term that it vouched for, that it keeps a revision.
 type keeper struct {
 	member proof.Key
 	term   proof.Term
@@ -146,7 +147,7 @@ func (t *Tally) AddBytes(ref proof.Ref, bytes []byte) bool {
 
 // AddSettled takes a peer's answer to being handed the proof of ref. Any certificate in it is left to [Tally.AddCertified].
 func (t *Tally) AddSettled(member proof.Key, ref proof.Ref, s *wire.Settled) {
-	if s.Keeps && s.Open {
+	if s.Keeps && s.Vouches(s.Term) {
 		t.keepers = append(t.keepers, keeper{member, s.Term, ref})
 	}
 }
@@ -170,11 +171,11 @@ func (t *Tally) Unpruned(ch *proof.Charter) bool {
 	return count >= t.genesis.Threshold
 }
 
-// Keeps reports whether a peer has said, with a term open, that it has synced the proof of ref, and has its bytes or nothing newer.
+// Keeps reports whether a peer has said, vouching for a term, that it has synced the proof of ref, and has its bytes or nothing newer.
 func (t *Tally) Keeps(member proof.Key, ref proof.Ref, term proof.Term) bool {
 	namesAsNewest := func(h memberHead) bool {
 		return h.member == member && h.Hash == ref.Hash && h.Revision == ref.Revision && t.question.Revision.IsZero() &&
-			!h.Unsynced && h.Standing == wire.Standing{Term: term, Open: true}
+			!h.Unsynced && h.Vouches(term)
 	}
 	return slices.ContainsFunc(t.heads, namesAsNewest) || slices.Contains(t.keepers, keeper{member, term, ref})
 }
@@ -184,7 +185,7 @@ func (t *Tally) Keeps(member proof.Key, ref proof.Ref, term proof.Term) bool {
 func (t *Tally) Lasts(ref proof.Ref, ch *proof.Charter) bool {
 	count := 0
 	for i := range ch.Members {
-		if t.Keeps(ch.Members[i].ID, ref, ch.Term) {
+		if id := ch.Members[i].ID; t.Keeps(id, ref, ch.Term) || t.lies(id, ch) {
 			count++
 		}
 	}
@@ -226,11 +227,10 @@ func (t *Tally) Best() proof.Verified { return t.best }
 // Served returns the highest proof whose bytes have come, or the zero one.
 func (t *Tally) Served() proof.Verified { return t.served }
 
-// Confirmations counts the members of ch who, with its term open, knew of nothing newer than Served.
+// Confirmations counts the members of ch who, vouching for its term, knew of nothing newer than Served, or have been caught lying about that.
 func (t *Tally) Confirmations(ch *proof.Charter) (count int) {
 	for _, h := range t.heads {
-		open := h.Standing == wire.Standing{Term: ch.Term, Open: true}
-		if open && !h.Revision.After(t.served.Revision()) && ch.Seat(h.member) >= 0 {
+		if h.Vouches(ch.Term) && ch.Seat(h.member) >= 0 && (!h.Revision.After(t.served.Revision()) || t.lies(h.member, ch)) {
 			count++
 		}
 	}
@@ -242,7 +242,7 @@ func (t *Tally) Date(v proof.Verified, ch *proof.Charter) (_ proof.Verified, uns
 	words := make([]horizon.Word, 0, proof.MaxSigners)
 	for _, h := range t.heads {
 		if ch.Seat(h.member) >= 0 {
-			words = append(words, horizon.Word{From: h.Horizon, Leased: h.Standing == wire.Standing{Term: ch.Term, Open: true}})
+			words = append(words, horizon.Word{From: h.Horizon, Leased: h.Vouches(ch.Term)})
 		}
 	}
 	return horizon.Date(t.genesis, v, words)
