@@ -43,7 +43,10 @@ nfpms:
     scripts: {postinstall: packaging/postinstall, preremove: packaging/preremove}
     contents:
       - {src: contrib/systemd/*.service, dst: /usr/lib/systemd/system/, file_info: *text}
-      - {src: contrib/systemd/peer.env, dst: /etc/lanternpost/peer.env, type: config|noreplace, file_info: {<<: *text, mode: 0600}}
+      - {src: contrib/systemd/*.timer, dst: /usr/lib/systemd/system/, file_info: *text}
+      - {src: contrib/systemd/peer.env, dst: /etc/lanternpost/peer.env, type: config|noreplace, file_info: &settings {<<: *text, mode: 0600}}
+      - {src: contrib/systemd/watch.env, dst: /etc/lanternpost/watch.env, type: config|noreplace, file_info: *settings}
+      - {src: contrib/systemd/gateway.env, dst: /etc/lanternpost/gateway.env, type: config|noreplace, file_info: *settings}
       - {src: LICENSE, dst: /usr/share/doc/lanternpost/copyright, file_info: *text}
       - {src: contrib/sysctl/*.conf, dst: /usr/lib/sysctl.d/, file_info: *text}
       - {src: "{README,CHANGELOG}.md", dst: /usr/share/doc/lanternpost/, file_info: *text}

@@ -27,9 +27,33 @@ type CheckOptions struct {
 	// For a block it is the file. It may also be a folder that has such copies under their names.
 	RepairFrom string
 	// Sampled, if set, lets a check that was interrupted resume. What is in it is checked again, but only as with Quick.
-	Sampled  NameSet
+	Sampled NameSet
+	// Share, if set, picks a part of a collection: the files, objects and blocks whose lots it accepts. Lots are spread evenly, and files that
+	// are kept together have the same. The manifests and indexes of folders are always checked. It is called concurrently, and so is Met.
+	Share func(lot proof.Hash) bool
+	// Met, if set, is told of each file, object or block whose check has begun.
+	Met      func(Item)
 	Progress *Progress
 }
+
+// An Item is a file, an object or a block, as a check meets it.
+type Item struct {
+	Name     string // as in a [Report]
+	Revision proof.Revision
+	Size     int64
+	SHA256   Digest // zero where none is kept
+	Lot      proof.Hash
+}
+
+func (o *CheckOptions) leavesOut(lot proof.Hash) bool { return o.Share != nil && !o.Share(lot) }
+
+func (o *CheckOptions) meet(item Item) {
+	if o.Met != nil {
+		o.Met(item)
+	}
+}
+
+func lotOf(name string) proof.Hash { return proof.ContentRoot([]byte(name)) }
 
 // A NameSet has the blocks of which every member has shown a sample. It is used concurrently.
 type NameSet interface {
@@ -118,7 +142,7 @@ func (a *Archive) audit(ctx context.Context, l Locator, name string, o CheckOpti
 	o.Progress.Total.Store(0)
 	o.Progress.Done.Store(0)
 	if name != "" {
-		err = c.top(name, false)
+		err = c.top(name, false, true)
 	} else if err = c.collection(); err != nil {
 		c.fail(err)
 	}
@@ -137,15 +161,18 @@ func (c *audit) collection() error {
 		unlisted[name] = true
 	}
 	start := func(name string, listed bool) error {
+		isFolder := unlisted[name]
+		if delete(unlisted, name); !isFolder && c.leavesOut(lotOf(name)) {
+			return context.Cause(c.ctx)
+		}
 		return c.start(&c.names, func() error {
-			if err := c.top(name, listed); !errors.Is(err, client.ErrAbsent) { // it was deleted, or its add never ended
+			if err := c.top(name, listed, isFolder); !errors.Is(err, client.ErrAbsent) { // it was deleted, or its add never ended
 				return err
 			}
 			return nil
 		})
 	}
 	caveat, err := c.archive.EachBlock(c.ctx, "", func(e client.Entry, _ client.Caveat) error {
-		delete(unlisted, e.Name)
 		return start(e.Name, true)
 	})
 	switch {
@@ -165,7 +192,8 @@ func (c *audit) collection() error {
 }
 
 // top checks the block that has a name and, if that is a manifest, starts to check all below it.
-func (c *audit) top(name string, listed bool) error {
+// Unless it is divided, its files have its own lot.
+func (c *audit) top(name string, listed, divided bool) error {
 	w, err := c.ask(name, client.WhereOptions{Revision: c.Revision, NoBytes: true, Expected: listed})
 	switch {
 	case errors.Is(err, client.ErrRefused), errors.Is(err, client.ErrGap):
@@ -195,8 +223,19 @@ func (c *audit) top(name string, listed bool) error {
 	c.mu.Unlock()
 	if m != nil {
 		c.Progress.Total.Add(m.Bytes)
-		err = c.folder(name, m)
+		err = c.folder(name, m, func(user string, e Entry) bool {
+			item := Item{user, w.Revision, e.Size, e.SHA256, lotOf(name)}
+			if divided {
+				item.Lot = cmp.Or(e.content.Hash, lotOf(user))
+			}
+			if c.leavesOut(item.Lot) {
+				return false
+			}
+			c.meet(item)
+			return true
+		})
 	} else {
+		c.meet(Item{Name: name, Revision: w.Revision, Size: int64(w.Size), Lot: lotOf(name)})
 		c.countFile()
 		c.Progress.Total.Add(int64(w.Size))
 		c.Progress.Done.Add(int64(w.Size))

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/sampled"
+	"lanternpost.org/lanternpost/proof"
 )
 
 func TestRepairUploadsExactlyWhatIsMissing(t *testing.T) {
@@ -85,5 +87,29 @@ func TestAResumedCheckTakesNoSampleTwiceAndStillSeesNewLosses(t *testing.T) {
 		check(t, err)
 		write(t, path, append(kept, "torn"...))
 		m.lose(large)
+	}
+}
+
+func TestTheSharesOfACheckHaveEveryFileOnceAndEachHasTheIndex(t *testing.T) {
+	a, m := newArchive()
+	dir := tree(t)
+	for i := range 400 {
+		write(t, fmt.Sprintf("%s/many/%03d", dir, i), noise(5000))
+	}
+	f, _ := add(t, a, dir, "tree")
+	m.lose(contentAt(t, f, "large"))
+	met, lost := make(map[string]int), 0
+	for share := range byte(3) {
+		o := CheckOptions{Share: func(lot proof.Hash) bool { return lot[0]%3 == share }, Met: func(i Item) { met[i.Name]++ }}
+		r, err := a.Check(t.Context(), locator{memory: m}, "tree", o)
+		check(t, err)
+		lost += len(r.Lost)
+	}
+	if len(met) != int(f.Files) || slices.Max(slices.Collect(maps.Values(met))) != 1 || lost != 1 {
+		t.Errorf("%d of %d files are met, and %d are lost", len(met), f.Files, lost)
+	}
+	m.lose(f.root.children[0].page)
+	if r, err := a.Check(t.Context(), locator{memory: m}, "tree", CheckOptions{Share: func(proof.Hash) bool { return false }}); err != nil || len(r.Lost) == 0 || r.Checked > 0 {
+		t.Errorf("an empty share gives %+v, %v", r, err)
 	}
 }

@@ -135,8 +135,8 @@ func (s *search) finish(err error) error {
 	return context.Cause(s.ctx)
 }
 
-// folder starts a check of every chunk below a manifest.
-func (s *search) folder(name string, parsed *Manifest) error {
+// folder starts a check of every chunk below a manifest, but for those of the files that are not wanted.
+func (s *search) folder(name string, parsed *Manifest, wanted func(user string, e Entry) bool) error {
 	var nameBytes int
 	w := walk{source: source{fetch: s.read, ahead: chunksAhead}}
 	w.visit = func(e Entry) error {
@@ -146,7 +146,7 @@ func (s *search) folder(name string, parsed *Manifest) error {
 		}
 		if nameBytes += len(user) + nameOverheadBytes; parsed.root == nil && nameBytes > maxFirstNameBytes {
 			return errManyNames
-		} else if e.Kind != File {
+		} else if e.Kind != File || wanted != nil && !wanted(user, e) {
 			return nil
 		}
 		s.countFile()

@@ -53,7 +53,7 @@ func (a *Archive) Where(ctx context.Context, l Locator, name string, manifest *c
 		s = a.newSearch(ctx, l)
 		s.weakest, s.weakestName = manifest, name
 		s.note(name, judge(name, manifest))
-		return s.finish(s.folder(name, &parsed))
+		return s.finish(s.folder(name, &parsed, nil))
 	}
 	if err = run(); err == nil && a.isAnyBack(ctx, l, s.unheard) {
 		err = run()

@@ -40,6 +40,7 @@ func TestCheckFindsRotOnEveryDiskAndMendsItFromACopy(t *testing.T) {
 	}
 	expectAll(t, owner.expect(8, "", "check", "--json"), `"checked":4,`, `"lost":["deed","tree/film","tree/letter"],"unknown":[]`)
 	expectAll(t, n.stranger(t).expect(8, "", "check", "tree", "--quick"), "lost   tree/film\nlost   tree/letter\n")
+	expectAll(t, n.stranger(t).expect(8, "", "watch", "--once", "--json"), `{"kind":"lost","name":"deed",`, `{"kind":"lost","name":"tree/film",`, `{"kind":"lost","name":"tree/letter",`)
 
 	var result struct{ Report string }
 	check(t, json.Unmarshal([]byte(owner.run("check", "--repair-from", copies, "--json")), &result))

@@ -59,6 +59,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"gateway serves HTTPS, and pages elsewhere":  testGatewayTLS,
 		"dashboard in a browser":                     testDashboard,
 		"reading room in a browser":                  testReadingRoom,
+		"watch raises the alarm":                     testWatch,
 		"quota is enforced and can be freed":         testQuota,
 		"a quota cannot be spent in one cohort":      testQuotaInOneCohort,
 		"stored page in a browser":                   testStoredPageIsHarmless,

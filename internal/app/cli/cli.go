@@ -64,6 +64,7 @@ type grammar struct {
 	Erase  eraseCommand  `cmd:"" group:"Space" help:"With the recovery key, carry out a delete or a prune at once."`
 
 	Check    checkCommand    `cmd:"" group:"Health" help:"Have every holder prove that it has a folder, a block or the whole collection, and mend what is lost."`
+	Watch    watchCommand    `cmd:"" daemon:"" group:"Health" help:"Look at a collection's orders daily, check all its files every 90 days, and raise the alarm by mail or web hook."`
 	Where    whereCommand    `cmd:"" group:"Health" help:"Show who holds a block or all of a folder, and why any seat does not."`
 	Findings findingsCommand `cmd:"" group:"Health" help:"List what has gone wrong, across the network."`
 	Status   statusCommand   `cmd:"" group:"Health" help:"Say whether the network is ok, degraded or damaged, and why."`
@@ -114,7 +115,7 @@ type grammar struct {
 
 const description = `A peer-to-peer block store in which every copy carries its proof.
 
-Exit codes: 0 done, 1 other error, 2 usage or bad input, 3 absent, 4 refused, 5 conflict, 6 outcome unknown, 7 invalid proof or bytes, 8 check found something lost, 9 delivered with a caveat (unconfirmed, a gap, forked or unanchored), 10 orders --exit-code found that something waits.`
+Exit codes: 0 done, 1 other error, 2 usage or bad input, 3 absent, 4 refused, 5 conflict, 6 outcome unknown, 7 invalid proof or bytes, 8 check found something lost, 9 delivered with a caveat (unconfirmed, a gap, forked or unanchored), 10 orders --exit-code or watch --once found that something waits.`
 
 // Main runs the command in os.Args and returns its exit code.
 func Main() int {

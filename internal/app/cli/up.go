@@ -81,7 +81,7 @@ func (cmd *upCommand) serve(ctx context.Context, g *globals, n *localnet.Network
 	}
 	var endedPeers atomic.Int64
 	spare := int64(len(n.All(localnet.Peer)) - n.Genesis.Threshold)
-	watch(ctx, n, n.All(localnet.Peer), func(*localnet.Node) {
+	watchNodes(ctx, n, n.All(localnet.Peer), func(*localnet.Node) {
 		if endedPeers.Add(1) > spare {
 			giveUp(errors.New("too many peers have ended"))
 		}
@@ -127,7 +127,7 @@ func awaitStewards(ctx, starting context.Context, n *localnet.Network, c *client
 	stewards := n.All(localnet.Steward)
 	ended := make(chan *localnet.Node, len(stewards)) // none is started again once it has ended
 	report := func(node *localnet.Node) { ended <- node }
-	watch(ctx, n, stewards, report)
+	watchNodes(ctx, n, stewards, report)
 
 	var writing sync.WaitGroup
 	defer writing.Wait()
@@ -155,14 +155,14 @@ func awaitStewards(ctx, starting context.Context, n *localnet.Network, c *client
 				if err := startNodes(n, others); err != nil {
 					return err
 				}
-				watch(ctx, n, others, report)
+				watchNodes(ctx, n, others, report)
 			}
 		}
 	}
 }
 
-// watch reports each of some nodes that ends, unless this program has stopped it, and then calls ended.
-func watch(ctx context.Context, n *localnet.Network, nodes []*localnet.Node, ended func(*localnet.Node)) {
+// watchNodes reports each of some nodes that ends, unless this program has stopped it, and then calls ended.
+func watchNodes(ctx context.Context, n *localnet.Network, nodes []*localnet.Node, ended func(*localnet.Node)) {
 	for _, node := range nodes {
 		process := node.Process
 		go func() {

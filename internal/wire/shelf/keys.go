@@ -72,3 +72,13 @@ func ObjectStem(bucket, key string) string {
 	}
 	return Objects + bucket + "/" + text
 }
+
+// Shown returns s3/BUCKET/KEY for the block of an object, unless its name has only the start of the key. Any other name stays as it is.
+func Shown(name string) string {
+	rest, isShelved := strings.CutPrefix(name, Objects)
+	if key, cut := KeyIn(name); isShelved && Stem(name) != name && !cut {
+		bucket, _, _ := strings.Cut(rest, "/")
+		return Objects + bucket + "/" + key
+	}
+	return name
+}
