@@ -81,6 +81,9 @@ func New(c *client.Client, timeout time.Duration) *Archive {
 		contents: semaphore.NewWeighted(2 * windowBytes)}
 }
 
+// Collection returns the id of the archive's collection.
+func (a *Archive) Collection() proof.Key { return a.blocks.Collection() }
+
 // heed returns the error, if any, that goes beside an answer with that caveat.
 func (a *Archive) heed(caveat client.Caveat) error {
 	if a.caller == nil {

@@ -147,7 +147,7 @@ func (w walk) scan(p *page, to string, want span) error {
 	}
 	var wanted []int
 	for i := range p.children {
-		if bounds(i).overlaps(want) {
+		if bounds(i).overlaps(want) && (w.passOver == nil || !w.passOver(p.children[i].page)) {
 			wanted = append(wanted, i)
 		}
 	}
@@ -257,6 +257,8 @@ type walk struct {
 	met func(dir string, b blob)
 	// unlisted, if set, is told of one that cannot be read, with the folders that may lack entries for that. The walk goes on if it returns nil.
 	unlisted func(dirs iter.Seq[string], err error) error
+	// passOver, if set, says which pages a scan leaves out, with all below them.
+	passOver func(page blob) bool
 
 	ahead *agenda // kept only for unlisted
 	held  int64   // for the listings above this one, in the first format

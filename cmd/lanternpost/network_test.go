@@ -60,6 +60,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"dashboard in a browser":                     testDashboard,
 		"reading room in a browser":                  testReadingRoom,
 		"watch raises the alarm":                     testWatch,
+		"a public gateway withholds":                 testPublicGateway,
 		"quota is enforced and can be freed":         testQuota,
 		"a quota cannot be spent in one cohort":      testQuotaInOneCohort,
 		"stored page in a browser":                   testStoredPageIsHarmless,

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/dashboard"
 	"lanternpost.org/lanternpost/internal/app/gateway"
+	"lanternpost.org/lanternpost/internal/app/public"
 	"lanternpost.org/lanternpost/internal/app/room"
 	"lanternpost.org/lanternpost/internal/base/headroom"
 	"lanternpost.org/lanternpost/internal/steward"
@@ -175,7 +177,15 @@ type gatewayCommand struct {
 	hostFlag
 	shelfFlag
 
-	tls *tls.Config
+	tls    *tls.Config
+	policy *public.Policy
+	hides  bool // whatever it listens on
+}
+
+// policyFlags gain no speed. They are off because a gateway on loopback has only its operator for a visitor. See journal/public-gateway.md.
+type policyFlags struct {
+	Only []proof.Key `placeholder:"ID" help:"Serve only this collection. May be repeated."`
+	Deny string      `path:"in" placeholder:"FILE" help:"Answer 451 for the collections, paths and SHA-256 hashes that this file lists, one on each line. A change takes effect within a second."`
 }
 
 // publicGatewayCommand has the flags that make no sense for a network on one machine.
@@ -186,6 +196,9 @@ type publicGatewayCommand struct {
 	// address. See journal/gateway.md.
 	TLSCert string `path:"in" name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with the certificate chain in this PEM file. It is read again every minute."`
 	TLSKey  string `path:"in" name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key."`
+	policyFlags
+	// Public gains no speed. It is off because an operator wants to see the peers. Give it behind a proxy. See journal/public-gateway.md.
+	Public bool `help:"Show visitors no volunteer's name or address, even on loopback, as behind a proxy. On any other address, or with --allow-host, it never does."`
 }
 
 func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error) {
@@ -193,6 +206,14 @@ func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error
 		if cmd.tls, err = gateway.LoadTLS(cmd.TLSCert, cmd.TLSKey); err != nil {
 			return badInput("--tls-cert and --tls-key: %w", err)
 		}
+	}
+	log := g.logger(slog.LevelInfo)
+	if cmd.policy, err = public.NewPolicy(cmd.Only, cmd.Deny, log); err != nil {
+		return badInput("--deny: %w", err)
+	}
+	cmd.hides = cmd.Public
+	if err := cmd.shelveOnly(g.Collection); err != nil {
+		return err
 	}
 	dir, _, err := g.openHome()
 	if err != nil {
@@ -206,6 +227,8 @@ func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error
 	shown := c
 	if g.Collection != nil {
 		shown = c.In(*g.Collection)
+	} else if len(cmd.Only) > 0 {
+		shown = c.In(cmd.Only[0])
 	}
 	l, url, err := listenHTTP(cmd.Listen)
 	if err != nil {
@@ -214,9 +237,23 @@ func (cmd *publicGatewayCommand) Run(ctx context.Context, g *globals) (err error
 	if cmd.tls != nil {
 		url = strings.Replace(url, "http", "https", 1)
 	}
-	log := g.logger(slog.LevelInfo)
 	log.Info("serving", "url", url, "collection", shown.Collection(), "token_file", home.TokenPath(dir))
 	return cmd.serveGateway(ctx, l, c, shown, dir, g.timeout(), log)
+}
+
+// shelveOnly has the reading room offer the collections of --only, unless others are named. It refuses to offer one that is not served.
+func (cmd *publicGatewayCommand) shelveOnly(usual *proof.Key) error {
+	for _, c := range cmd.shelf(usual) {
+		if len(cmd.Only) > 0 && !slices.Contains(cmd.Only, c.ID) {
+			return badInput("the collection %v would be offered and not served; give it with --only too", c.ID)
+		}
+	}
+	if len(cmd.Shelve) == 0 {
+		for _, id := range cmd.Only {
+			cmd.Shelve = append(cmd.Shelve, shelved{ID: id})
+		}
+	}
+	return nil
 }
 
 // cacheBytes is shared out: a quarter for blocks and manifests, and the rest for the files in folders.
@@ -259,8 +296,14 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	server := cmd.server(cmd.Listen)
 	server.TLS, server.PerAddress, server.Metrics = cmd.tls, cmd.PerAddress, metrics
 	shelf, pages := cmd.shelf(new(shown.Collection())), http.NewServeMux()
-	room.Register(pages, c.Network().Genesis, shelf)
-	pages.Handle("/", dashboard.New(ctx, dashboard.Config{Client: shown, Shelf: shelf, Timeout: timeout, Metrics: metrics}))
+	genesis, reseed := c.Network().Genesis, c.Network().Reseed
+	hides := cmd.hides || len(cmd.AllowHost) > 0 || !l.Addr().(*net.TCPAddr).IP.IsLoopback()
+	if hides { // seeds are volunteers' addresses
+		genesis = func() *proof.Genesis { g := *c.Network().Genesis(); g.Seeds = nil; return &g }
+		reseed = func(context.Context) (*proof.Genesis, error) { return genesis(), nil }
+	}
+	room.Register(pages, genesis, shelf)
+	pages.Handle("/", dashboard.New(ctx, dashboard.Config{Client: shown, Shelf: shelf, Timeout: timeout, Metrics: metrics, Policy: cmd.policy, Public: hides}))
 	var exploring sync.WaitGroup
 	defer exploring.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -269,8 +312,8 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	return server.Serve(ctx, l, gateway.New(gateway.Config{
 		Client:  func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
 		Pages:   pages,
-		Genesis: c.Network().Reseed,
-		Token:   token, Timeout: timeout, CacheBytes: cmd.cacheBytes() / 4 * 3, Metrics: metrics, Log: log,
+		Genesis: reseed, Policy: cmd.policy, Public: hides,
+		Token: token, Timeout: timeout, CacheBytes: cmd.cacheBytes() / 4 * 3, Metrics: metrics, Log: log,
 	}))
 }
 

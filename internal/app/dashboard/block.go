@@ -12,6 +12,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/public"
 	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -54,6 +55,10 @@ func (d *dashboard) block(w http.ResponseWriter, r *http.Request) {
 		status, page.Verdict = http.StatusNotFound, verdict{bad, "This block may have been lost", err.Error()}
 	case errors.Is(err, client.ErrAbsent):
 		status, page.Verdict = http.StatusNotFound, verdict{unknown, "There is no such block", "Its cohort confirms that no block has this name. A file in a folder is not a block of its own, so for one of those look up the folder's name."}
+	case errors.Is(err, public.ErrNotServed):
+		status, page.Verdict = http.StatusForbidden, verdict{unknown, "This is not shown here", err.Error()}
+	case errors.Is(err, public.ErrDenied):
+		status, page.Verdict = http.StatusUnavailableForLegalReasons, verdict{unknown, "This is not shown here", err.Error()}
 	case errors.Is(err, client.ErrBadInput):
 		status, page.Verdict = http.StatusBadRequest, verdict{unknown, "That names no block", err.Error()}
 	case isOwnFault(err):
@@ -76,6 +81,10 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 	var collection proof.Key
 	if err := collection.UnmarshalText([]byte(page.Collection)); err != nil {
 		return fmt.Errorf("%w: collection: %w", client.ErrBadInput, err)
+	} else if err := d.Policy.Admit(collection); err != nil {
+		return err
+	} else if d.Policy.List().HasPath(collection, page.Name) {
+		return public.ErrDenied
 	}
 	ctx, cancel := client.WithTimeout(ctx, d.Timeout)
 	defer cancel()

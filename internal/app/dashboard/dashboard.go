@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/public"
 	"lanternpost.org/lanternpost/internal/app/room"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/proof"
@@ -68,6 +69,8 @@ type Config struct {
 	// Timeout is the flag --timeout, whose comment in internal/app/cli says why it is off. See journal/slow-lines.md.
 	Timeout time.Duration         // of one whole call to the network; zero bounds only its time without progress
 	Metrics prometheus.Registerer // if set, it is given the verdict too
+	Policy  *public.Policy        // says which blocks may be looked up
+	Public  bool                  // no page has a volunteer's name or address
 }
 
 // maxLookups bounds the block pages being made: each has a whole cohort send its copy.
@@ -92,7 +95,11 @@ func New(ctx context.Context, c Config) http.Handler {
 	mux.HandleFunc("GET /{$}", d.overview)
 	mux.HandleFunc("GET /block", d.block)
 	mux.Handle("GET /peers", newListing(ctx, d, "peers", func(ctx context.Context) (*client.Roster, error) {
-		return network.Peers(ctx, client.PeersOptions{Most: maxListed})
+		roster, err := network.Peers(ctx, client.PeersOptions{Most: maxListed})
+		for i := 0; c.Public && err == nil && i < len(roster.List); i++ {
+			roster.List[i].Operator, roster.List[i].Addrs = "", nil
+		}
+		return roster, err
 	}))
 	mux.Handle("GET /collections", newListing(ctx, d, "collections", network.Collections))
 	return mux
@@ -106,6 +113,15 @@ type frame struct {
 	Shelf            []room.Collection
 	Verdict          verdict
 	Reasons          []string
+	Public           bool
+}
+
+// Told returns the words of an error or a finding, as this page's visitors may have them.
+func (f frame) Told(words any) string {
+	if f.Public {
+		return public.WithoutAddresses(fmt.Sprint(words))
+	}
+	return fmt.Sprint(words)
 }
 
 // A verdict is a page's headline.
@@ -125,7 +141,7 @@ const (
 )
 
 func (d *dashboard) frame(title string) frame {
-	f := frame{Title: title, Network: d.genesis.Name}
+	f := frame{Title: title, Network: d.genesis.Name, Public: d.Public}
 	if own := d.Client.Collection(); own != (proof.Key{}) {
 		f.Collection = own.String()
 	}

@@ -41,6 +41,14 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 	if err != nil {
 		return err
 	}
+	var a *archive.Archive // only if something may be denied
+	if g.Policy.List().BearsOn(c.Collection()) {
+		if a, err = g.archive(c.Collection().String()); err != nil {
+			return err
+		} else if err := g.Policy.AdmitName(r.Context(), a, name); err != nil {
+			return err
+		}
+	}
 	if r.URL.Query().Has("log") {
 		return g.serveLog(w, r, c, name, t)
 	}
@@ -49,6 +57,9 @@ func (g *gateway) read(w http.ResponseWriter, r *http.Request, c *client.Client,
 	// HEAD and ?proof fetch the bytes too, so that they name the revision that GET would.
 	get := func(ctx context.Context, o client.GetOptions) (*client.Block, error) { return c.Get(ctx, name, o) }
 	b, err := readFirmly(ctx, t, get, func(b *client.Block) *client.Block { return b })
+	if err == nil && a != nil {
+		err = g.Policy.AdmitBytes(r.Context(), a, name, b.Data)
+	}
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/public"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -75,7 +76,14 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 
 // find returns the file or folder that a request names, and sets the headers that say how far to trust its revision.
 func (g *gateway) find(w http.ResponseWriter, r *http.Request, a *archive.Archive, segments []string, t terms) (place, error) {
+	denied := g.Policy.List()
+	if denied.BearsOn(a.Collection()) && denied.HasPath(a.Collection(), strings.Join(segments, "/")) {
+		return place{}, public.ErrDenied
+	}
 	p, err := g.locate(r.Context(), a, segments, t)
+	if err == nil && denied.HasFile(a.Collection(), p.folder.Name, p.file.Entry) {
+		return place{}, public.ErrDenied
+	}
 	if p.folder != nil {
 		describe(w, p.folder.Block) // a 404 for a path is only as good as the folder's revision
 		t.allowCaching(w, p.folder.Block)
@@ -109,6 +117,9 @@ func (g *gateway) chunk(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	ctx, _ := archive.Hurry(r.Context())
+	if err := g.Policy.AdmitChunk(ctx, a, id); err != nil {
+		return err
+	}
 	data, err := a.Chunk(ctx, id)
 	if err != nil {
 		return err
@@ -121,7 +132,9 @@ func (g *gateway) chunk(w http.ResponseWriter, r *http.Request) error {
 // archive returns the archive of the collection with that id.
 func (g *gateway) archive(id string) (*archive.Archive, error) {
 	id = strings.ToLower(id) // or a stranger could spell one collection in many ways
-	if a, ok := g.archives.Get(id); ok {
+	if _, err := g.served(id); err != nil {
+		return nil, err
+	} else if a, ok := g.archives.Get(id); ok {
 		return a, nil
 	}
 	c, err := g.collection(id)

@@ -32,6 +32,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/public"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -59,6 +60,8 @@ type Config struct {
 	Timeout    time.Duration // of one whole call to the network; zero bounds only its time without progress
 	Pages      http.Handler  // the dashboard and the reading room, which take all other paths
 	CacheBytes int           // of memory for folders' chunks and files, and for long lists
+	Policy     *public.Policy
+	Public     bool // its visitors are told no peer's address
 	Metrics    *prometheus.Registry
 	Log        *slog.Logger
 }
@@ -210,8 +213,12 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			if cause := causeOf(err); cause != "" {
 				w.Header().Set("Lanternpost-Cause", cause)
 			}
+			text := forStrangers(err, code)
+			if g.Public && code >= http.StatusInternalServerError {
+				text = public.WithoutAddresses(text)
+			}
 			if h.Del("Content-Disposition"); !refuseWithheld(w, r, err) {
-				refuse(w, r, code, forStrangers(err, code))
+				refuse(w, r, code, text)
 			}
 		}
 	})
@@ -257,6 +264,10 @@ var (
 func status(err error) int {
 	is := func(target error) bool { return errors.Is(err, target) }
 	switch {
+	case is(public.ErrDenied):
+		return http.StatusUnavailableForLegalReasons
+	case is(public.ErrNotServed):
+		return http.StatusForbidden
 	case is(errToken):
 		return http.StatusUnauthorized
 	case is(errMethod):
@@ -307,10 +318,18 @@ func notAllowed(w http.ResponseWriter, allowed string) error {
 	return errMethod
 }
 
-func (g *gateway) collection(id string) (*client.Client, error) {
-	var key proof.Key
+// served returns the key of a collection, unless that is not to be served.
+func (g *gateway) served(id string) (key proof.Key, _ error) {
 	if err := key.UnmarshalText([]byte(id)); err != nil {
-		return nil, fmt.Errorf("%w: collection: %w", client.ErrBadInput, err)
+		return key, fmt.Errorf("%w: collection: %w", client.ErrBadInput, err)
+	}
+	return key, g.Policy.Admit(key)
+}
+
+func (g *gateway) collection(id string) (*client.Client, error) {
+	key, err := g.served(id)
+	if err != nil {
+		return nil, err
 	}
 	c, err := g.Client(key)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/public"
 )
 
 // This file serves a whole revision as one tar or zip file. It holds a folder NAME-REVISION, and beside that NAME-REVISION.receipt.
@@ -85,6 +86,17 @@ func (g *gateway) serveWhole(w http.ResponseWriter, r *http.Request, p place) er
 		return fmt.Errorf("%w: ?format is for the whole of %q, which its receipt covers, and not for a path in it", client.ErrBadInput, p.folder.Name)
 	case wantsBarePart(r): // wget would skip so many bytes of a whole reply
 		return fmt.Errorf("%w: this file cannot be resumed, since its receipt may have gained a stamp; fetch it whole", client.ErrConflict)
+	}
+	if denied, collection := g.Policy.List(), p.key.archive.Collection(); denied.BearsOn(collection) {
+		err := p.folder.Walk(ctx, func(e archive.Entry) error {
+			if denied.HasFile(collection, p.folder.Name, e) {
+				return public.ErrDenied
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 	}
 	var receiptBytes byteCount
 	if err := p.folder.WriteReceipt(ctx, &receiptBytes); err != nil {
