@@ -7,6 +7,7 @@ package quorum
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,7 @@ type Client struct {
 	sizes     recentSizes
 	advice    *recent.Map[proof.BlockID, recentAdvice]
 	directory atomic.Pointer[Directory]
+	searched  atomic.Int64
 }
 
 // NewClient returns a client that keeps up to maxRoutes routes, and a table of about as many peers.
@@ -76,8 +78,14 @@ func NewClient(v *proof.Verifier, maxRoutes int, hints func(proof.BlockID) []pro
 // A Directory returns the members of a block's cohort and its term, which is zero if it knows none. It may be out of date.
 type Directory func(proof.BlockID) ([]proof.Contact, proof.Term)
 
-// Consult has reads take d for a guide that answers at once.
+// Consult has calls take d for a guide that answers at once.
 func (c *Client) Consult(d Directory) { c.directory.Store(&d) }
+
+// SearchedBytes returns how many have come in answer to searches that began with no route, which a directory would have shortened.
+func (c *Client) SearchedBytes() int64 { return c.searched.Load() }
+
+// Cohorts returns about how many the network has, by the longest prefix that the client has met.
+func (c *Client) Cohorts() int { return 1 << bits.Len32(c.routes.lengths.Load()) >> 1 }
 
 // Peers returns the client's table of peers.
 func (c *Client) Peers() *flow.Peers { return c.peers }

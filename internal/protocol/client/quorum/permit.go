@@ -43,7 +43,7 @@ func (w *write) notePermit() {
 	}
 }
 
-func (w *write) mayWrite() *wire.MayWrite {
+func (w *Write) mayWrite() *wire.MayWrite {
 	return &wire.MayWrite{Bid: proof.Bid{Collection: w.Collection, Name: w.Name, Grant: w.Grant}, Change: new(w.Change)}
 }
 

@@ -150,10 +150,22 @@ func (c *Client) Known(block proof.BlockID) *Route { return c.routes.get(block) 
 // Route returns the known route to a block, unless that has expired and a newer can be found.
 func (c *Client) Route(link rpc.Link, block proof.BlockID) (*Route, error) {
 	known := c.routes.get(block)
-	if known != nil && !c.expired(link, known) {
+	if known == nil {
+		return c.searchAnew(link, block).run()
+	} else if !c.expired(link, known) {
 		return known, nil
 	}
 	return c.locate(link, block, known)
+}
+
+// searchAnew begins a search with no route. The guides are asked even if there is a directory, so a stale one costs no time.
+func (c *Client) searchAnew(link rpc.Link, block proof.BlockID) *search {
+	s := c.prepareSearch(link, block, nil)
+	if d := c.directory.Load(); d != nil {
+		s.follow((*d)(block))
+		s.wave()
+	}
+	return s
 }
 
 // expired routes are a last resort. Any cohort that ever had t bad members could

@@ -56,6 +56,8 @@ type search struct {
 
 	disputeLimit time.Duration // if set, the longest wait for a member that is said to be in two places
 
+	meanwhile func(rpc.Answer) // if set, run passes it every answer
+
 	vouched  int  // how many have shown best who would know of a successor
 	borneOut bool // more than f have named its members as it does
 }
@@ -231,8 +233,12 @@ func (s *search) run() (*Route, error) {
 		if wake.IsZero() {
 			break
 		}
-		if a, ok := s.link.Next(wake); ok && !s.take(a) && a.Err == nil {
+		a, ok := s.link.Next(wake)
+		if ok && !s.take(a) && a.Err == nil {
 			s.reach(a.From)
+		}
+		if ok && s.meanwhile != nil {
+			s.meanwhile(a)
 		}
 	}
 	if s.best == noRoute {
@@ -255,6 +261,9 @@ func (s *search) take(a rpc.Answer) bool {
 	located, err := rpc.As[*wire.Located](a)
 	if err != nil || s.verifier.Follow(located.Successions) != nil {
 		return true
+	}
+	if s.known == noRoute {
+		s.searched.Add(int64(len(wire.Append(nil, located))))
 	}
 	if !from.answered {
 		s.peers.Answered(from.ID, from.askedAt, s.link.Now())

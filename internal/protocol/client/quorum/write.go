@@ -62,7 +62,7 @@ func (c *Client) Finish(link rpc.Link, q Write) error {
 // failure is then ErrUnknown unless the protocol rules that out.
 func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	block := proof.NewBlockID(q.Collection, q.Name)
-	route, err := c.Route(link, block)
+	route, ahead, err := c.routeToWrite(link, block, &q)
 	if err != nil {
 		return proof.Verified{}, err
 	}
@@ -76,7 +76,7 @@ func (c *Client) Write(link rpc.Link, q Write) (proof.Verified, error) {
 	// So does a clearance.
 	w.chooseInline()
 	w.patient, w.inLine = q.Patient, q.Progress.Moved
-	if err = w.heed(wire.Write); err == nil && (q.Change.Conditional || w.inline) && !q.onlyFinishes && q.Guard == nil {
+	if err = w.heed(wire.Write); err == nil && (q.Change.Conditional || w.inline) && !q.onlyFinishes && q.Guard == nil && !w.permittedBy(ahead) {
 		err = w.askPermit()
 	}
 	if err == nil {
