@@ -227,6 +227,9 @@ func (c *call) end(size int, err error) {
 		ending = flow.CutShort
 	}
 	c.limit.Leave(now, c.turn, size, ending)
+	if ending == flow.Answered {
+		c.network.spendCredit()
+	}
 }
 
 // Setbacks returns how often the Network's calls have waited, asked again or given up, by cause.

@@ -21,21 +21,34 @@ const (
 // any block's cohort. That saves a round trip on each read from a cohort that it has not met lately. Among 40,000 peers
 // it takes about 5 MB at first and 1 MB an hour, so it is for programs that run for long, such as gateways. See journal/routes.md.
 //
+// Any other network gets a copy once it has spent as many bytes on asking the way, and keeps it up only as long as it goes on asking.
+//
 // It returns at once. Until the copy has come, and where that is out of date, reads ask the way as usual.
 func (n *Network) HoldDirectory() {
-	n.holding.Do(func() {
-		replica := directory.NewReplica(n.verifier)
-		n.consult(replica)
+	replica := n.ownDirectory()
+	if !n.held.Swap(true) {
 		n.renewing.Go(func() { n.follow(replica) })
-	})
+	}
 }
 
 // ShareDirectory has the network go by the copy that another of the same genesis holds, for as long as that is open.
-// It does nothing if the other has not been told to hold one, or if this has one already.
+// It does nothing if the other has not been told to hold one, or if this has been told to hold or share one already.
 func (n *Network) ShareDirectory(holder *Network) {
-	if replica := holder.directory.Load(); replica != nil {
-		n.holding.Do(func() { n.consult(replica) })
+	if holder.held.Load() && !n.held.Swap(true) {
+		n.holding.Lock()
+		defer n.holding.Unlock()
+		n.consult(holder.directory.Load())
 	}
+}
+
+// ownDirectory returns the copy that the network goes by, which may be empty.
+func (n *Network) ownDirectory() *directory.Replica {
+	n.holding.Lock()
+	defer n.holding.Unlock()
+	if n.directory.Load() == nil {
+		n.consult(directory.NewReplica(n.verifier))
+	}
+	return n.directory.Load()
 }
 
 // HasDirectory reports whether a copy of the directory has come.
@@ -59,14 +72,22 @@ func (n *Network) consult(replica *directory.Replica) {
 	})
 }
 
+// pull copies changes from one of some peers, or if there are none, from any that the network knows.
+func (n *Network) pull(replica *directory.Replica, caller rpc.Caller, sources []proof.Contact) error {
+	if len(sources) == 0 {
+		sources = slices.Concat(n.quorum.HeardSince(time.Time{}), n.config.Genesis.Seeds)
+	}
+	if len(sources) == 0 {
+		return rpc.ErrUnreachable
+	}
+	return replica.Pull(rpc.NewLink(n.background, caller), sources[rand.IntN(len(sources))], pullTimeout, pullLimit)
+}
+
 // follow copies changes from a random peer each time. The replica takes only what the stewards have signed.
 func (n *Network) follow(replica *directory.Replica) {
 	for wait := time.Second / 4; ; wait = min(2*wait, pullEvery) {
 		sources := slices.Concat(replica.Peers(16, rand.Uint64()), n.quorum.HeardSince(time.Now().Add(-pullEvery)))
-		if len(sources) == 0 {
-			sources = slices.Concat(n.quorum.HeardSince(time.Time{}), n.config.Genesis.Seeds)
-		}
-		if len(sources) > 0 && replica.Pull(rpc.NewLink(n.background, n.wrap(n.node)), sources[rand.IntN(len(sources))], pullTimeout, pullLimit) == nil {
+		if n.pull(replica, n.wrap(n.node), sources) == nil {
 			wait = pullEvery
 		}
 		select {

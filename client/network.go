@@ -32,7 +32,8 @@ const (
 type Config struct {
 	Genesis *proof.Genesis
 	// RouteCache, if set, is a file that keeps the network's [Memory] between runs.
-	// Others beside it keep the pass (see [Network.Introduce]), and the finding that UDP does not get through.
+	// Others beside it keep the pass (see [Network.Introduce]), the finding that UDP does not get through,
+	// and the directory once that has been earned (see [Network.HoldDirectory]).
 	// It spares a later run the search for cohorts that it has met. The file's gain was not measured by itself. It is off because
 	// it needs a path; [Open] gives it one in the home. Set it in a program that dials for itself and is run again and again. See
 	// journal/routes.md, which covers the search and not this field.
@@ -77,8 +78,11 @@ type Network struct {
 	lingering  chan struct{}
 	tasks      sync.WaitGroup
 	renewing   sync.WaitGroup
-	holding    sync.Once
-	directory  atomic.Pointer[directory.Replica] // nil unless it holds or shares one
+
+	holding   sync.Mutex                        // held to set directory
+	directory atomic.Pointer[directory.Replica] // nil unless it has or shares one
+	held      atomic.Bool                       // it has been told to hold or share one, and so need not earn it
+	earnings  earnings
 }
 
 // Dial prepares to use a network. It connects to nobody until a call needs it.
@@ -114,6 +118,7 @@ func Dial(c Config) (*Network, error) {
 		n.node.Present(codec.Encode(&n.bearer.pass))
 	}
 	n.background, n.stop = context.WithCancel(context.Background())
+	n.recallEarnings()
 	return n, nil
 }
 
@@ -144,8 +149,10 @@ func (n *Network) Route(ctx context.Context, block proof.BlockID) (*Cohort, erro
 }
 
 // Close gives read-repair a moment to finish, saves routes and drops all
-// connections. No call may be in progress.
+// connections. No call may be in progress. With a [Config.RouteCache] it waits for
+// a copy of the directory that is on its way, for up to 6 s among 40,000 peers.
 func (n *Network) Close() error {
+	n.finishPull()
 	timer := time.AfterFunc(parting, n.stop)
 	n.tasks.Wait()
 	timer.Stop()
@@ -153,6 +160,7 @@ func (n *Network) Close() error {
 	n.renewing.Wait()
 	n.bearer.save()
 	n.saveRoutes()
+	n.saveCredit()
 	n.saveNoDatagrams()
 	return n.node.Close()
 }

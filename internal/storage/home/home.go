@@ -2,7 +2,7 @@
 //
 //	identity.key    the lasting secret: a node's id, or the owner of a collection
 //	genesis.json    the network that the folder belongs to
-//	routes          cached routes, which may be deleted at any time
+//	routes          cached routes, which may be deleted at any time, like the files whose names begin so
 //	witnessed       the highest signed epoch seen, and any two of one number
 //	unused          there while a new key may still found a network as its steward
 //	inviter         there once the key has been made an inviter or has invited, so that its loss is noticed

@@ -284,6 +284,16 @@ func BenchmarkFortyThousandPeers(b *testing.B) {
 		b.ReportMetric(float64(w.received)/1e6, "MB-received")
 		b.ReportMetric(memory, "MiB-heap")
 	})
+	b.Run("load", func(b *testing.B) {
+		file := codec.Encode((*Cached)(r.Save()))
+		for b.Loop() {
+			saved := new(Saved)
+			if err := codec.Decode(file, (*Cached)(saved)); err != nil {
+				b.Fatal(err)
+			}
+			NewReplica(w.Verifier()).Restore(saved)
+		}
+	})
 	b.Run("locate", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			r.Cohort(proof.BlockID(w.peers[i%len(w.peers)]))
