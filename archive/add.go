@@ -44,6 +44,9 @@ type AddOptions struct {
 	// a changed tree that of one whose index or manifest cannot be read. It gains no speed. It is off because those are what a mistyped name and a disk
 	// that is not mounted look like. Set it when you mean one of them. See journal/replacing.md.
 	Replace bool
+	// UncheckedBags stores BagIt bags as they are, and so spares reading them once more. It is off because a corrupt one would be saved
+	// as if it were sound. Set it to keep such a one, or for a large one that was checked lately. See journal/bags.md.
+	UncheckedBags bool
 	// Stamps is a file, one for each name, in which Add notes what it has read. It then reads only the files that have changed since,
 	// where the system is sure to show that. It is empty by default because it needs a place outside the tree. See journal/stamps.md.
 	// Add also notes beside it where the tree was. Without that note, another tree in the place of the top's files takes Remove.
@@ -67,6 +70,7 @@ type AddOptions struct {
 //
 // The manifest is written last, once every chunk below it is saved, and only if
 // it differs from the newest, or that is unanchored or forked.
+// If the tree is or has a BagIt bag that fails its check, the error is [ErrCorruptBag].
 // If the tree would not fit in the quota, the error is a [QuotaError], and nothing is uploaded.
 // If another writer has changed the name since Add began, the error is [client.ErrConflict].
 // A tree that has any home's secret key or token in it is [client.ErrBadInput], and so is one that a restore has not finished.
@@ -127,6 +131,11 @@ func (a *Archive) Add(ctx context.Context, path, name string, o AddOptions) (*Fo
 	}
 	if err := <-allowed; err != nil && !o.DryRun {
 		return nil, err
+	}
+	if !o.UncheckedBags {
+		if err := tree.checkBags(ctx); err != nil {
+			return nil, err
+		}
 	}
 	o.Progress.Total.Store(total.Bytes)
 	var titleUnsure bool

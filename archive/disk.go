@@ -31,6 +31,9 @@ type diskTree struct {
 	unkept unkeptFinder
 	roll   rollCall
 	drafts map[string]string // by their stems
+	bags   []string          // the folders that are BagIt bags, and lie in none
+
+	bagged map[pathKey]Digest // what checkBags has read
 
 	bereft []string // the paths to remove that have lost files, as checkEmptied finds
 
@@ -198,6 +201,7 @@ func (t *diskTree) measure(ctx context.Context, known *stamps) (total Counts, er
 			return nil
 		}
 		t.roll.enter(at)
+		t.noteBag(at)
 		total.add(Entry{Size: info.Size()}, 1)
 		if known.file(at, info) != nil {
 			return cmp.Or(refuseSecret(info.Name(), at, nil), context.Cause(ctx))
@@ -279,6 +283,9 @@ func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) erro
 		}
 		if err != nil {
 			return err
+		}
+		if len(t.bagged) > 0 && cmp.Or(t.bagged[keyOf(at)], e.SHA256) != e.SHA256 {
+			return errChanged(e)
 		}
 		if o.Added != nil {
 			o.Added(e)

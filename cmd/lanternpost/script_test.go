@@ -112,6 +112,7 @@ func testPrintedCommands(t *testing.T, n *network) {
 		n.logPath():               `(?s)try:\n\n(.*?)\n\n`,
 		"../../README.md":         testedBlock,
 		"../../docs/archivist.md": testedBlock,
+		"../../docs/bags.md":      testedBlock,
 		"../../docs/blocks.md":    testedBlock,
 		"../../docs/gateway.md":   testedBlock,
 	} {

@@ -241,7 +241,7 @@ var exitCodes = []struct {
 	{exitRefused, []error{client.ErrRefused}},
 	{exitAbsent, []error{client.ErrAbsent}},
 	{exitUsage, []error{proof.ErrGenesis, home.ErrDamaged, home.ErrNoGenesis, home.ErrOtherNetwork, floors.ErrDamaged}},
-	{exitInvalid, []error{proof.ErrInvalid, proof.ErrContent, archive.ErrMismatch}},
+	{exitInvalid, []error{proof.ErrInvalid, proof.ErrContent, archive.ErrMismatch, archive.ErrCorruptBag}},
 	{exitUsage, []error{archive.ErrFormat, record.ErrInvitation, wire.ErrForbidden, fs.ErrNotExist, syscall.EISDIR, syscall.ENOTDIR}},
 }
 

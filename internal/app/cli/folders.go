@@ -148,7 +148,7 @@ type addCommand struct {
 	Receipt string `path:"out" placeholder:"OUT" help:"Also write the folder's receipt to this file."`
 	Title   string `placeholder:"TEXT" help:"A title for the folder, which later revisions keep."`
 	Note    string `placeholder:"TEXT" help:"A note on this revision."`
-	// Exclude, Ignore, Remove, DryRun, Resend and Replace set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
+	// Exclude, Ignore, Remove, DryRun, Resend, Replace and UncheckedBags set the fields of [archive.AddOptions], which says what each gains, why it is off and when to give
 	// it.
 	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Leave out what matches, as in .gitignore: '*.tmp' or 'cache/' at any depth, '/build' from the top, '**/old/*.{key,pem}'. A path that leads into DIR works too. If a pattern matches nothing or can mean two things, nothing is added. May be repeated."`
 	Ignore  []string `placeholder:"PATTERN" sep:"none" help:"Like --exclude, for a pattern that may match nothing. May be repeated."`
@@ -156,6 +156,8 @@ type addCommand struct {
 	DryRun  bool     `short:"n" help:"List what would be stored and say how much would be uploaded, but change nothing."`
 	Resend  bool     `help:"Upload everything, even what the network says it has."`
 	Replace bool     `help:"Go ahead even if the name holds a block, or if an empty or partly emptied folder, or one file, would take the place of a folder with files, or the last revision's index cannot be read."`
+
+	UncheckedBags bool `help:"Store BagIt bags as they are, and do not check them against their manifests."`
 	// MendList ends the gap on the list of folders, and the warnings that come with it. The gain was not measured. It is off
 	// because only the owner knows whether the list is whole: when every add erased the gap, ls left out saved folders with no
 	// warning. Give it with the last of the folders that you add again after a write-off. See journal/bugs/archive-8.md.
@@ -174,7 +176,8 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 	return g.withArchive(func(a *archive.Archive) error {
 		progress, stop := showProgress()
 		o := archive.AddOptions{
-			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, Ignore: cmd.Ignore, Remove: cmd.Remove, DryRun: cmd.DryRun, Resend: cmd.Resend, Replace: cmd.Replace, Progress: progress,
+			Title: cmd.Title, Note: cmd.Note, Exclude: cmd.Exclude, Ignore: cmd.Ignore, Remove: cmd.Remove, DryRun: cmd.DryRun, Resend: cmd.Resend, Replace: cmd.Replace,
+			UncheckedBags: cmd.UncheckedBags, Progress: progress,
 			Skipped: func(path string) { warn("skipped %q: not a file, folder or link", path) },
 			Unfinished: func(path string) {
 				warn("skipped %q: it is a part of another file, from a restore that has not finished", path)
@@ -192,6 +195,8 @@ func (cmd *addCommand) Run(ctx context.Context, g *globals) error {
 			return fmt.Errorf(`%w; leave something out, or have the quota raised and run "lanternpost register" with the new invitation`, err)
 		} else if emptied, ok := errors.AsType[*archive.EmptiedError](err); ok {
 			return fmt.Errorf("%w; if they are gone on purpose, give%s", err, removeFlags(emptied.Folders))
+		} else if errors.Is(err, archive.ErrCorruptBag) || errors.Is(err, archive.ErrUncheckedBag) {
+			return fmt.Errorf("%w\nnothing was saved; to store it as it is, give --unchecked-bags", err)
 		} else if errors.Is(err, client.ErrConflict) {
 			return fmt.Errorf(`%w; see what it has with "lanternpost ls", since to add again would put this tree in its place`, err)
 		} else if err != nil {
@@ -312,6 +317,8 @@ type restoreCommand struct {
 	// Sync and Overwrite set the fields of [archive.RestoreOptions], which says why they are off and when to give them.
 	Sync      bool `help:"Also delete what the revision does not have, by the same rule, and succeed only if DIR then matches it."`
 	Overwrite bool `help:"Replace, and with --sync delete, even files whose bytes no revision has. They are then lost."`
+	// Bag gains no speed. It is off because it puts the files one folder down. Give it to hand a folder to another archive. See journal/bags.md.
+	Bag bool `help:"Make DIR a BagIt bag, with the files in DIR/data and the receipt as a tag file."`
 	versionFlag
 	caveatFlag
 }
@@ -319,7 +326,11 @@ type restoreCommand struct {
 func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
 	return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
 		progress, stop := showProgress()
-		err := folder.Restore(ctx, cmd.Dir, archive.RestoreOptions{Path: cmd.Path, Sync: cmd.Sync, Overwrite: cmd.Overwrite, Progress: progress})
+		restore := folder.Restore
+		if cmd.Bag {
+			restore = folder.RestoreBag
+		}
+		err := restore(ctx, cmd.Dir, archive.RestoreOptions{Path: cmd.Path, Sync: cmd.Sync, Overwrite: cmd.Overwrite, Progress: progress})
 		stop()
 		result := struct {
 			folderResult
