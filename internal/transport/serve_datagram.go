@@ -56,7 +56,7 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 	if err != nil || class == wire.Write && !isRound(request) { // no honest caller sends either
 		c.Disown()
 	}
-	if err == nil && !c.Verified && !isHarmless(request) && !(c.Vouched && isRead(request)) {
+	if err == nil && !c.Verified && !isHarmless(request) && !(isRead(request) && c.Vouched()) {
 		c.Challenge()
 		return
 	}

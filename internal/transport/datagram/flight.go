@@ -99,6 +99,6 @@ func (c *Call) takeReport(r report, now time.Time) {
 	}
 	c.server.host.Observe(now, flow.Flight{
 		Bytes: crossed*wireBytes + min(c.between, crossed*wireBytes/2), ReplyBytes: len(c.reply),
-		Queued: r.late - c.began.Sub(c.Arrived), Spread: r.spread, Held: c.held && !c.Vouched,
+		Queued: r.late - c.began.Sub(c.Arrived), Spread: r.spread, Held: c.held && !c.Vouched(),
 	})
 }

@@ -40,6 +40,13 @@ func newPassOffice() *passOffice {
 	return &passOffice{checked: recent.New[bearer, time.Time](maxBearers), lent: recent.New[flow.Account, *loan](maxBearers)}
 }
 
+// Vouched reports whether an unverified request came with a good pass, so that its reply may be long. It could still be a replay.
+// The pass is checked only now. A short reply needs none, and to check one would double what a new reader costs.
+func (c *Call) Vouched() bool {
+	c.checking.Do(func() { c.vouched = c.server.honours(c.From, c.key.addr.Addr(), c.pass, time.Now()) })
+	return c.vouched
+}
+
 // honours reports whether a pass is good, and its address may be sent more.
 func (s *Server) honours(from proof.Key, at netip.Addr, pass []byte, now time.Time) bool {
 	if len(pass) == 0 || s.host.Honours == nil {

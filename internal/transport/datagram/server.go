@@ -73,9 +73,6 @@ type Call struct {
 	// Verified says that the request is recent and its sender's address true.
 	// Without that, handle only what is cheap and harmless to repeat.
 	Verified bool
-	// Vouched says that an unverified request came with a good pass, so its reply may be long.
-	// It could still be a replay.
-	Vouched bool
 	// Arrived is when the system received the request, or else when the server read it.
 	Arrived time.Time
 	// Moved, if the handler sets it, is told of the bytes of the reply as they are sent.
@@ -90,6 +87,10 @@ type Call struct {
 	key    callKey
 	tag    uint64 // see [twins]
 	pair   cipher.AEAD
+
+	pass     []byte // nil if the call is verified
+	checking sync.Once
+	vouched  bool
 
 	// mu is held while sending, so that fragments leave in the order asked.
 	mu         sync.Mutex
@@ -188,7 +189,6 @@ func (s *Server) answer(d delivery, from proof.Key, pair cipher.AEAD, a ask) {
 	} else {
 		s.passes.acknowledge(addr.Addr())
 	}
-	vouched := !verified && s.honours(from, addr.Addr(), a.pass, now)
 
 	key := callKey{from, addr, a.call}
 	if a.more {
@@ -215,8 +215,11 @@ func (s *Server) answer(d delivery, from proof.Key, pair cipher.AEAD, a ask) {
 			s.late.Delete(key) // the next copy is no needless repetition
 		}
 		c = &Call{
-			From: from, Request: a.request, Verified: verified, Vouched: vouched, Arrived: now.Add(-d.age(now)),
+			From: from, Request: a.request, Verified: verified, Arrived: now.Add(-d.age(now)),
 			server: s, key: key, tag: a.tag, pair: pair, want: a.want, allowance: allowance,
+		}
+		if !verified {
+			c.pass = slices.Clone(a.pass)
 		}
 		if len(a.request) > 0 {
 			s.calls[key] = c
@@ -317,7 +320,7 @@ func (c *Call) Challenge() {
 func (c *Call) Hold() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held = true; (c.Verified || c.Vouched) && c.began.IsZero() {
+	if c.held = true; (c.Verified || c.Vouched()) && c.began.IsZero() {
 		c.signal(wait)
 	}
 }
@@ -363,7 +366,7 @@ func (c *Call) Reply(reply []byte, release func(collected bool)) {
 
 // mayDraw reports whether the caller may be sent so many bytes in all, or else so many more packets on the strength of its pass.
 func (c *Call) mayDraw(bytes, packets int) bool {
-	return c.allowance == 0 || bytes <= c.allowance || c.Vouched && c.server.passes.lend(c.key.addr.Addr(), packets)
+	return c.allowance == 0 || bytes <= c.allowance || c.Vouched() && c.server.passes.lend(c.key.addr.Addr(), packets)
 }
 
 // firstFlight returns how many packets leave at once for a reply of count fragments.
