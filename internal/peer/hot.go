@@ -8,7 +8,7 @@ import (
 func (p *Peer) newHot() *hot.Node {
 	return hot.New(hot.Config{
 		Self: p.ID(), CohortSize: p.config.Genesis.CohortSize, Caller: p.caller, Directory: p.directory, Counters: p.node.Counters(), Disabled: p.config.NoCaches,
-		Verifier: p.verifier, Uplink: p.uplink, Load: p.load,
+		Verifier: p.verifier, Uplink: p.uplink, Load: p.load, LoadPiece: p.store.Piece,
 	})
 }
 

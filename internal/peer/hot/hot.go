@@ -61,6 +61,8 @@ type Config struct {
 	Uplink func() wire.Uplink
 	// Load returns a revision that the peer holds.
 	Load func(proof.Ref) (*proof.Proposal, []byte, error)
+	// LoadPiece, if set, returns one piece of it at less cost, or else nil.
+	LoadPiece func(ref proof.Ref, index int) *wire.Piece
 }
 
 // A Node is one peer's part in serving pieces: as a holder, as the member of a
@@ -119,6 +121,12 @@ func (n *Node) FetchPiece(r *wire.FetchPiece) wire.Message {
 	if n.refuses(r, true) { // which also clears the queue of those who came before the block was crowded
 		n.Counters.Count(flow.SentToCaches)
 		return wire.Fail(wire.ErrBusy)
+	}
+	if _, cut := n.cut.Get(r.Ref); !cut && n.LoadPiece != nil {
+		if p := n.LoadPiece(r.Ref, r.Index); p != nil {
+			n.sentOwn(len(p.Bytes))
+			return p
+		}
 	}
 	pieces := n.cut.Memo(r.Ref, func() func() []*wire.Piece {
 		return sync.OnceValue(func() []*wire.Piece { // since a read asks for several pieces together

@@ -235,7 +235,11 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 			return err
 		}
 	}
-	return s.append(r, body)
+	if err := s.append(r, body); err != nil {
+		return err
+	}
+	s.appendHashes(body)
+	return nil
 }
 
 func (w *writer) frees(kind seglog.Kind) bool { return w.relieving || kind == kindRemove }

@@ -30,6 +30,7 @@ const (
 	kindShared
 	kindNote
 	kindCertificate
+	kindHashes
 )
 
 func decodeRecord(kind seglog.Kind, meta []byte) (record, error) {
@@ -51,6 +52,8 @@ func decodeRecord(kind seglog.Kind, meta []byte) (record, error) {
 		r = new(noteRecord)
 	case kindCertificate:
 		r = new(certificateRecord)
+	case kindHashes:
+		r = new(hashesRecord)
 	default:
 		return nil, fmt.Errorf("record of kind %d, which only a newer program knows", kind)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"lukechampine.com/blake3/guts"
 
+	"lanternpost.org/lanternpost/internal/base/subtree"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -35,7 +36,7 @@ func Sample(content []byte, leaf uint32) *wire.Sample {
 	own, beside := descend(len(content), leaf)
 	sample := &wire.Sample{Bytes: content[own.from:own.to]}
 	for _, other := range beside {
-		sample.Path = append(sample.Path, hashAt(other.from, content[other.from:other.to]))
+		sample.Path = append(sample.Path, subtree.At(other.from, content[other.from:other.to]))
 	}
 	return sample
 }
@@ -48,7 +49,7 @@ func SampleMatches(s *wire.Sample, p *proof.Proposal, leaf uint32) bool {
 	} else if len(beside) == 0 {
 		return p.CheckContent(s.Bytes) == nil
 	}
-	hash := hashAt(own.from, s.Bytes)
+	hash := proof.Hash(subtree.At(own.from, s.Bytes))
 	for i := len(beside) - 1; i >= 0; i-- {
 		halves, flags := []proof.Hash{hash, s.Path[i]}, uint32(0)
 		if beside[i].from < own.from {
@@ -57,7 +58,7 @@ func SampleMatches(s *wire.Sample, p *proof.Proposal, leaf uint32) bool {
 		if i == 0 {
 			flags = guts.FlagRoot
 		}
-		hash = join(halves, flags)
+		hash = subtree.Join(halves, flags)
 	}
 	return hash == p.Content
 }

@@ -274,6 +274,16 @@ func (l *Log) Read(e Extent, buf []byte) ([]byte, error) {
 	return buf, nil
 }
 
+// Peek reports whether it could fill buf from some place. No checksum covers that, so the caller needs a check of its own.
+func (l *Log) Peek(segment, offset uint32, buf []byte) bool {
+	s := l.segment(segment)
+	if s == nil {
+		return false
+	}
+	n, _ := s.ReadAt(buf, int64(offset))
+	return n == len(buf)
+}
+
 // withoutPath takes the file's path out of an error, which a peer may pass on to a stranger.
 func withoutPath(err error) error {
 	if inner, ok := errors.AsType[*fs.PathError](err); ok {
