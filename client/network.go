@@ -102,6 +102,7 @@ func Dial(c Config) (*Network, error) {
 		lingering: make(chan struct{}, maxLingering),
 	}
 	n.quorum = quorum.NewClient(n.verifier, maxRoutes, nil)
+	n.quorum.TakeProxies(proof.NewSecret().Seed())
 	n.setbacks = &n.quorum.Peers().Setbacks
 	if m := new(Memory); routefile.Load(c.RouteCache, n.verifier, m) {
 		n.quorum.Recall(m)

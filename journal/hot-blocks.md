@@ -251,4 +251,4 @@ For the first design we blamed needless caching on rewrites. The larger cause wa
 ## What is left
 
 - A line that becomes slower is not noticed for minutes, since the shaper never goes below a speed that it has seen.
-- Blocks under 12 KB are never cached.
+- Blocks under 12 KB are never cached. They have [proxies](proxies.md) instead.

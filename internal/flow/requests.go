@@ -79,7 +79,7 @@ func RequestItem[T any](arrived time.Time, work T, from Account, class wire.Clas
 // readsStore reports whether a request of the class of reads waits for the disk, and for nothing else.
 func readsStore(request wire.Message) bool {
 	switch request.(type) {
-	case *wire.Query, *wire.Batch, *wire.Fetch, *wire.FetchBytes, *wire.FetchPiece, *wire.FetchPendingPiece, *wire.Guess, *wire.Log:
+	case *wire.Query, *wire.ProxyQuery, *wire.Batch, *wire.Fetch, *wire.FetchBytes, *wire.FetchPiece, *wire.FetchPendingPiece, *wire.Guess, *wire.Log:
 		return true
 	}
 	return false

@@ -35,6 +35,12 @@ func ExpectedReply(request wire.Message) (_ Priority, bytes int) {
 		return Small, proofBytes + min(int(m.MaxBytes), wire.PieceBytes)
 	case *wire.FetchBytes, *wire.Log, *wire.Locate, *wire.Forward, *wire.Forwarded, *wire.AskSample:
 		return Small, proofBytes
+	case *wire.ProxyRead:
+		return Small, 2 * proofBytes
+	case *wire.ProxyQuery:
+		if m.WithCopy { // which is seldom sent
+			return Small, proofBytes
+		}
 	case *wire.AskHosts:
 		return Small, 4 * proofBytes
 	case *wire.FetchPiece:

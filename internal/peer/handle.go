@@ -66,13 +66,20 @@ func (p *Peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 	case *wire.Locate:
 		reply = member(r)
 		if located, ok := reply.(*wire.Located); ok {
-			p.hot.Locate(r, located)
+			p.hot.Locate(from, r, located)
 		}
 	case *wire.Query:
-		reply = p.hot.Query(r, member)
+		reply = p.hot.Query(from, r, member)
 		if head, ok := reply.(*wire.Head); ok {
 			head.Uplink = p.uplink()
 		}
+	case *wire.ProxyQuery:
+		reply = member(r)
+		if signed, ok := reply.(*wire.SignedHead); ok {
+			p.hot.Proxied(from, r, &signed.Head)
+		}
+	case *wire.ProxyRead:
+		reply = p.hot.ProxyRead(r)
 	case *wire.FetchPiece:
 		reply = p.hot.FetchPiece(r)
 		if shared, ok := reply.(*wire.Piece); ok {

@@ -227,7 +227,7 @@ func wantsBytes(request wire.Message) bool {
 		return m.WithProof && m.MaxBytes > 0
 	case *wire.Fetch:
 		return m.MaxBytes > 0
-	case *wire.Guess, *wire.FetchPiece, *wire.FetchBytes, *wire.FetchPending, *wire.FetchPendingPiece, *wire.FetchBlocks, *wire.CopyPiece, *wire.ListNames:
+	case *wire.ProxyRead, *wire.Guess, *wire.FetchPiece, *wire.FetchBytes, *wire.FetchPending, *wire.FetchPendingPiece, *wire.FetchBlocks, *wire.CopyPiece, *wire.ListNames:
 		return true
 	}
 	return false

@@ -117,6 +117,8 @@ func isHarmless(request wire.Message) bool {
 	switch m := request.(type) {
 	case *wire.Query:
 		return !m.WithProof || m.MaxBytes == 0
+	case *wire.ProxyQuery:
+		return !m.WithCopy
 	case *wire.MayWrite:
 		return m.Change == nil || m.Change.KeepFrom.IsZero() // to weigh a prune, a member reads the block's history
 	case *wire.Clearance: // its writer has signed it, and a replay promises nothing new
@@ -130,7 +132,7 @@ func isHarmless(request wire.Message) bool {
 // isRead reports whether request only reads a block, so that a replay of it changes nothing.
 func isRead(request wire.Message) bool {
 	switch request.(type) {
-	case *wire.Query, *wire.Fetch, *wire.FetchPiece, *wire.Guess, *wire.Log, *wire.Forward:
+	case *wire.Query, *wire.Fetch, *wire.FetchPiece, *wire.Guess, *wire.Log, *wire.Forward, *wire.ProxyRead:
 		return true
 	}
 	return false

@@ -50,6 +50,9 @@ func (u *uplink) submit(j *job) {
 			return
 		}
 	}
+	if rpc.Is[*wire.ProxyRead](j.request) && j.onHold != nil { // or the caller would take the proxy's round trip for a queue
+		j.onHold()
+	}
 	u.admit(j)
 }
 

@@ -50,6 +50,8 @@ type Query struct {
 	WithProof   bool
 	MaxBytes    uint32 // with the proof, send the bytes too if they are no longer than this
 	TakesCaches bool   // the sender will take a hot block's bytes in pieces, from caches
+	// TakesProxies says that the sender will ask a proxy for a small block, so a head that names some may leave out the copy.
+	TakesProxies bool
 }
 
 // WantsBytes reports whether the sender is after the bytes, in the reply or in pieces. One who is not may rely
@@ -62,6 +64,7 @@ func (m *Query) Code(c *codec.Coder) {
 	c.Bool(&m.WithProof)
 	codec.Uint(c, &m.MaxBytes)
 	c.Bool(&m.TakesCaches)
+	c.Bool(&m.TakesProxies)
 }
 
 // A Head names the newest revision of which a peer has a proof, if any.
@@ -160,6 +163,8 @@ func Recycle(reply Message) {
 		m.recycle()
 	case *Head:
 		m.Copy.recycle()
+	case *SignedHead:
+		m.Head.Copy.recycle()
 	}
 }
 
@@ -267,12 +272,15 @@ type Locate struct {
 	Block       proof.BlockID
 	Successions int  // how many changes of stewards the sender knows
 	ToRead      bool // the sender has use for advice, and for a charter from a guide that is no member
+	// TakesProxies is as in a Query. A reply that names some has the term, and no members.
+	TakesProxies bool
 }
 
 func (m *Locate) Code(c *codec.Coder) {
 	m.Block.Code(c)
 	codec.Uint(c, &m.Successions)
 	c.Bool(&m.ToRead)
+	c.Bool(&m.TakesProxies)
 }
 
 // MaxSuccessions bounds the changes of stewards in one message.
@@ -302,6 +310,10 @@ func ContentBytes(reply Message) int {
 		if r.Copy != nil {
 			return len(r.Copy.Bytes)
 		}
+	case *SignedHead:
+		return ContentBytes(&r.Head)
+	case *ProxyReply:
+		return len(r.Copy.Bytes)
 	case *Copy:
 		return len(r.Bytes)
 	case *Bytes:

@@ -190,6 +190,8 @@ type Settled struct {
 	Standing
 	// Keeps says that the proof is synced, and that the member has either the bytes or no newer revision. It counts only if the member vouches for the term.
 	Keeps bool
+	// Signature, if it keeps the revision, is of [KeepsDigest] by its voting key. Only a proxy's readers need it.
+	Signature proof.Signature
 	// Certificate is the one that the member has, if any. It has not been checked.
 	Certificate *proof.Certificate
 }
@@ -197,6 +199,7 @@ type Settled struct {
 func (m *Settled) Code(c *codec.Coder) {
 	m.Standing.Code(c)
 	c.Bool(&m.Keeps)
+	m.Signature.Code(c)
 	codec.Optional(c, &m.Certificate)
 }
 

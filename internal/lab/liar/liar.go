@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/peer/cohort"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -83,6 +84,9 @@ func (l *Liar) Told() map[Lie]uint64 {
 // Handle answers a request as honest would, but for the lies. The first of them
 // that has something to say about the request wins.
 func (l *Liar) Handle(lies []Lie, honest rpc.Handler, from proof.Key, request wire.Message) wire.Message {
+	if q, ok := request.(*wire.ProxyQuery); ok && len(lies) > 0 { // it signs for a proxy what it would tell a reader
+		return cohort.SignHead(l.VotingKey, q, func(query wire.Message) wire.Message { return l.Handle(lies, honest, from, query) })
+	}
 	c := &call{Liar: l, honest: honest, from: from, request: request}
 	for _, lie := range lies {
 		if reply := scripts[lie](c); reply != nil {

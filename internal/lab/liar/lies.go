@@ -19,7 +19,7 @@ func deny(c *call) wire.Message {
 		if !truth.Revision.IsZero() {
 			return &wire.Head{Standing: truth.Standing}
 		}
-	case *wire.Copy, *wire.Bytes, *wire.Piece:
+	case *wire.Copy, *wire.Bytes, *wire.Piece, *wire.ProxyReply:
 		return missing()
 	case *wire.Proofs:
 		return &wire.Proofs{}
@@ -194,6 +194,10 @@ func tamper(reply wire.Message, change func([]byte) []byte) wire.Message {
 		if len(reply.Bytes) > 0 {
 			return &wire.Copy{Proof: reply.Proof, Bytes: change(reply.Bytes)}
 		}
+	case *wire.ProxyReply:
+		lie := *reply
+		lie.Copy.Bytes = change(reply.Copy.Bytes)
+		return &lie
 	case *wire.Bytes:
 		if len(reply.Bytes) > 0 {
 			return &wire.Bytes{Bytes: change(reply.Bytes)}

@@ -27,7 +27,9 @@ func (c *client) String() string { return c.name }
 func (w *world) newClient() *client {
 	c := &client{name: fmt.Sprint("client", len(w.callers)), floors: floors.InMemory()}
 	c.host, c.quorum = w.newHost(proof.Key(proof.ContentRoot([]byte(c.name)))), quorum.NewClient(w.verifier, 64, nil)
-	w.callers[c.id] = c
+	if w.callers[c.id] = c; w.thronged {
+		c.quorum.TakeProxies(c.id)
+	}
 	return c
 }
 
@@ -112,6 +114,9 @@ func (c *client) read(t *task, name string) (fresh bool) {
 	default:
 		c.note("refused read", c, name, err)
 		return false
+	}
+	if err == nil && heads.proxied == reading.Proof() {
+		c.note("proxied read", c, name)
 	}
 	if reading.Gap {
 		c.note("read with a gap", c, name)

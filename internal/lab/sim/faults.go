@@ -70,6 +70,9 @@ func (w *world) plan() {
 			w.after(w.upTo(turmoil*3/4), w.rot)
 		}
 	}
+	if w.thronged {
+		w.throng()
+	}
 	w.sleepy, w.pruning = w.chance(0.3), w.chance(0.2)
 	if w.sleepy {
 		w.after(0, w.dormancy)

@@ -57,6 +57,8 @@ func (l *liar) lie(from proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.Query:
 		return l.head(r, l.flatter(from, r.Block))
+	case *wire.ProxyQuery:
+		return l.signedHead(r)
 	case *wire.Locate:
 		return l.misdirect(r)
 	case *wire.FetchDirectory:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -120,16 +121,29 @@ type headCount struct {
 	most int // in any one term
 
 	genesis        *proof.Genesis
-	stayed, caught bool // some member has
+	stayed, caught bool         // some member has
+	proxied        *proof.Proof // in the last reply of a proxy
 }
 
 func (h *headCount) Next(until time.Time) (rpc.Answer, bool) {
 	a, ok := h.Link.Next(until)
-	if head, isHead := a.Reply.(*wire.Head); isHead && head.Vouches(head.Term) && !slices.Contains(h.open[head.Term], a.From.ID) {
-		h.open[head.Term] = append(h.open[head.Term], a.From.ID)
-		h.most = max(h.most, len(h.open[head.Term]))
-		h.stayed = h.stayed || head.Stayed
+	switch reply := a.Reply.(type) {
+	case *wire.Head:
+		h.count(a.From.ID, reply)
+	case *wire.ProxyReply:
+		h.proxied = &reply.Copy.Proof
+		for _, signed := range reply.Heads {
+			h.count(cmp.Or(reply.Charter, &h.proxied.Charter).Members[signed.Seat].ID, &signed.Head)
+		}
 	}
 	h.caught = h.caught || convicts(h.genesis, a.Request, a.Reply)
 	return a, ok
+}
+
+func (h *headCount) count(member proof.Key, head *wire.Head) {
+	if head.Vouches(head.Term) && !slices.Contains(h.open[head.Term], member) {
+		h.open[head.Term] = append(h.open[head.Term], member)
+		h.most = max(h.most, len(h.open[head.Term]))
+		h.stayed = h.stayed || head.Stayed
+	}
 }

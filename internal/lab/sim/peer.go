@@ -33,6 +33,7 @@ type peer struct {
 	routes   []wire.Route     // as last saved,
 	saved    *directory.Saved // with this
 	liar     *liar            // nil if honest
+	proxy    *proxy           // nil until it is asked to be one
 
 	apartUntil                time.Duration // it turns peers away, but serves clients
 	unheardFrom, unheardUntil time.Duration // stewards renew its leases, but have it on record as silent
@@ -204,6 +205,8 @@ func (p *peer) serve(from proof.Key, request wire.Message, respond func(wire.Mes
 func (p *peer) serveTruly(from proof.Key, request wire.Message, respond func(wire.Message)) {
 	if gather, ok := request.(*wire.Gather); ok && p.up {
 		p.gather(from, gather, respond)
+	} else if read, ok := request.(*wire.ProxyRead); ok && p.up {
+		p.proxyRead(read, respond)
 	} else if p.up && p.finite() {
 		p.machine.submit(&call{from: from, request: request, respond: respond})
 	} else {
@@ -260,7 +263,7 @@ func (p *peer) handle(from proof.Key, request wire.Message) (reply wire.Message)
 		}
 	}
 	if reply = p.piece(request); reply == nil {
-		reply = p.Handle(from, request)
+		reply = p.nameProxies(request, p.Handle(from, request))
 	}
 	p.overhear(from, request, reply)
 	if p.bluffing && p.byID[from] != nil {

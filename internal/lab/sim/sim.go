@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
@@ -72,6 +73,7 @@ type world struct {
 	quiet       bool   // they have those limits even in the calm
 	starving    bool   // repair fetches no bytes until the faults are over, so new members have proofs alone
 	rotting     bool   // proofs and votes are damaged on disk
+	thronged    bool   // readers are sent to proxies
 	calm        bool   // the faults are over
 
 	ledger   *consensus
@@ -83,6 +85,8 @@ type world struct {
 	names    []string
 	blocks   []proof.BlockID // of the names
 	truth    truth
+
+	proxyReplies []*wire.ProxyReply // all that honest proxies have given, for lying ones to use
 
 	gang      *gang           // in a contest, it answers for the liars,
 	distances []time.Duration // and each peer is at one of these
@@ -107,6 +111,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	w.bluffing, w.granting = seed%8 == 5, seed%5 == 2
 	w.overloading, w.starving, w.rotting = seed%23 == 9, seed%10 == 8, seed%7 == 3
+	w.thronged = seed%11 == 6
 	w.genesis, w.origin = w.keys.Genesis, w.keys.Now.Std()
 
 	// Short lives make charters expire, tenures end and copies be released within a run.

@@ -49,7 +49,7 @@ func TestPromisesHoldUnderEverySeed(t *testing.T) {
 		"restart", "power cut", "old disk", "wipe", "slander", "ledger deaf", "split", "merge", "stamp", "closed term", "incomplete", "healed", "written off", "total loss", "read with a gap",
 		"steward crash", "stewards' power cut", "steward cut off", "lying steward", "revocation", "shed", "uplink wait", "queued at the limit", "uplink overflow",
 		"interrupted fetch", "release amid faults", "dropped proposal", "pruned", "forged order", "damaged record", "folder spared",
-		"fresh amid a handover",
+		"fresh amid a handover", "proxied read", "lying proxy",
 	} {
 		if result.Events[event] == 0 {
 			t.Errorf("no seed led to any %s", event)
@@ -105,6 +105,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a newcomer vouches before it has taken over", "peer/cohort/staying.go", "!open && t.stayed &&", "!open &&"},
 		{"members make no certificates", "peer/repair/certify/certify.go", "if len(routes) == 0 {", "if true {"},
 		{"a member signs for bytes that it lacks", "peer/repair/certify/certify.go", "if !held[i] {", "if false {"},
+		{"a signed head is not bound to its readers", "../wire/proxy.go", "&block, &root, &head", "&block, &head"},
+		{"a signed head is not bound to its block", "../wire/proxy.go", "&block, &root, &head", "&root, &head"},
 		{"a revoked writer is obeyed", "peer/membership/registry.go", "case !c.Allows(bid.Writer()):", "case false:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

@@ -151,6 +151,8 @@ func purposeOf(m wire.Message) (_ purpose, part int) {
 		return querying, ifWanted(m.MaxBytes)
 	case *wire.Fetch:
 		return querying, ifWanted(m.MaxBytes)
+	case *wire.ProxyRead:
+		return querying, wholeBlock
 	case *wire.FetchBytes:
 		return fetching, wholeBlock
 	case *wire.Guess:
@@ -186,6 +188,8 @@ func (r *reply) note(m wire.Message) {
 		}
 		r.standing, r.revision, r.lacks = new(m.Standing), m.Revision, !m.Revision.IsZero() && !m.Held
 		r.queued, r.overloaded = m.Uplink.Time(m.Uplink.Waiting), m.Overloaded
+	case *wire.ProxyReply:
+		brings(m.Copy.Proof.Proposal.Revision, m.Copy.Bytes)
 	case *wire.Copy:
 		brings(m.Proof.Proposal.Revision, m.Bytes)
 	case *wire.Bytes:

@@ -13,8 +13,6 @@ import (
 // This file is what a member does for the readers and writers of a block that is much read.
 
 const (
-	// minHotBytes is the size below which a proof and the names of holders cost about as much as the bytes.
-	minHotBytes = 12 << 10
 	// Each holder is given busyShare of its uplink to send, which leaves it room for the readers who wait while it fills.
 	busyShare = 0.25
 	// maxWait bounds how long a vote is held, and how long a holder may take to answer. It is four of the longest round trips.
@@ -34,7 +32,7 @@ type revision struct {
 }
 
 func (r revision) pieces() int {
-	if r.size < minHotBytes {
+	if r.size <= wire.MaxProxiedBytes {
 		return 0
 	}
 	return piece.Count(r.size)
@@ -77,9 +75,20 @@ func (n *Node) visit(t target, f func(c *crowd, now time.Time)) {
 }
 
 // Query answers q through member. If the block is warm the head names holders, and if it is crowded they take the place of the bytes.
-func (n *Node) Query(q *wire.Query, member func(wire.Message) wire.Message) wire.Message {
+// If it is small and thronged, proxies take the place of the whole copy.
+func (n *Node) Query(from proof.Key, q *wire.Query, member func(wire.Message) wire.Message) wire.Message {
 	if !q.TakesCaches || n.Disabled {
 		return member(q)
+	}
+	if q.TakesProxies {
+		if advice := n.adviseProxies(q.Block); len(advice.Proxies) > 0 {
+			reply := member(&wire.Query{Block: q.Block, Revision: q.Revision, TakesCaches: true})
+			if head, ok := reply.(*wire.Head); ok {
+				n.countReader(from, q.Block, head.Size)
+				head.Advice = advice
+			}
+			return reply
+		}
 	}
 	asked := q
 	if q.MaxBytes > 0 && n.Withholds(q) {
@@ -93,6 +102,8 @@ func (n *Node) Query(q *wire.Query, member func(wire.Message) wire.Message) wire
 	t, newest := target{q.Block, q.Revision}, revision{proof.Ref{Block: q.Block, Revision: head.Revision, Hash: head.Hash}, head.Size}
 	if newest.pieces() > 0 {
 		n.crowds.Memo(t, func() *crowd { return &crowd{ofNewest: q.Revision.IsZero()} })
+	} else if q.Revision.IsZero() {
+		n.countReader(from, q.Block, head.Size)
 	}
 	n.visit(t, func(c *crowd, now time.Time) {
 		if q.MaxBytes == 0 { // or a reader that asks for a copy too would count twice
@@ -147,6 +158,9 @@ func (c *crowd) leavesToHolders(now time.Time, index int) bool {
 func (n *Node) Withholds(request wire.Message) (withholds bool) {
 	switch r := request.(type) {
 	case *wire.Query:
+		if _, thronged := n.thronged(r.Block); thronged && r.TakesProxies && len(n.ring(r.Block).proxies()) > 0 {
+			return true
+		}
 		n.visit(target{r.Block, r.Revision}, func(c *crowd, now time.Time) {
 			withholds = r.TakesCaches && (c.leavesToHolders(now, 0) || c.isWarm(now) && c.current.size > r.MaxBytes)
 		})

@@ -5,13 +5,16 @@
 // A holder caches just its one piece, and gets that from further up the line when the block is written. So a new revision
 // costs the cohort one to three copies, however large the crowd. Heads and guides name the holders to readers.
 //
-// Heads always come from the cohort, so nothing here bears on freshness. Pieces prove themselves, so nothing
+// A small block has no holders. Once its members cannot answer all its readers, they name proxies, each of which reads for many at once.
+//
+// Heads always come from the cohort, if only by way of a proxy, so nothing here bears on freshness. Pieces prove themselves, so nothing
 // here is trusted. A holder fetches a piece only if a member has allowed that and somebody has asked for the block's bytes.
 package hot
 
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -19,6 +22,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/common/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -90,6 +94,15 @@ type Node struct {
 
 	budgetsMu        sync.Mutex
 	recruits, checks flow.Bucket // of the short requests that readers make it send, and of the pieces that it reads from holders
+	draws            flow.Bucket // of the rings that it works out for readers
+
+	seed    maphash.Seed
+	throngs [maxThrongs]throng
+
+	proxy   func() *quorum.Proxy
+	stopsMu sync.Mutex
+	stops   map[proof.BlockID]*stop
+	boarded int // readers, at the stops and in the reads under way
 
 	ownMu sync.Mutex
 	own   flow.DecayingSum // the bytes that it has sent in pieces of its own blocks
@@ -107,6 +120,9 @@ func New(c Config) *Node {
 		duties:     recent.New[lineID, *duty](maxCached),
 		trails:     recent.New[proof.BlockID, *trail](maxTrails),
 		recruiters: flow.NewRateLimit(recruitInterval, recruitBurst),
+		seed:       maphash.MakeSeed(),
+		proxy:      sync.OnceValue(func() *quorum.Proxy { return quorum.NewProxy(c.Verifier, c.Directory.Cohort) }),
+		stops:      make(map[proof.BlockID]*stop),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n

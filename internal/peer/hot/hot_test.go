@@ -222,7 +222,7 @@ func TestAnAuditorIsNotSentToTheCaches(t *testing.T) {
 		w.crowd(2, time.Second)
 		member := w.houses[w.members[0].ID]
 		query := func(takesCaches bool) *wire.Head {
-			return member.Query(&wire.Query{Block: w.ref().Block, WithProof: true, MaxBytes: proof.MaxBlockBytes, TakesCaches: takesCaches}, w.member).(*wire.Head)
+			return member.Query(proof.Key{}, &wire.Query{Block: w.ref().Block, WithProof: true, MaxBytes: proof.MaxBlockBytes, TakesCaches: takesCaches}, w.member).(*wire.Head)
 		}
 		if head := query(true); len(head.Advice.Holders) == 0 || len(head.Copy.Bytes) > 0 {
 			t.Fatal("the block is not hot")
@@ -299,7 +299,7 @@ func TestMembersStopNamingHoldersThatLieOrAreDead(t *testing.T) {
 		w.crowd(1, 6*time.Second)
 		for range 20 {
 			var located wire.Located
-			w.houses[w.members[0].ID].Locate(&wire.Locate{Block: w.ref().Block, ToRead: true}, &located)
+			w.houses[w.members[0].ID].Locate(proof.Key{}, &wire.Locate{Block: w.ref().Block, ToRead: true}, &located)
 			if len(located.Advice.Holders) != pieces {
 				t.Errorf("%d holders are named", len(located.Advice.Holders))
 			}
@@ -394,7 +394,7 @@ func TestMembersStopNamingCachesThatLie(t *testing.T) {
 		var first, later int
 		for at, named := range map[time.Duration]*int{3 * time.Second: &first, 12 * time.Second: &later} {
 			time.AfterFunc(at, func() {
-				*named = len(w.houses[w.members[0].ID].Query(&wire.Query{Block: w.ref().Block, TakesCaches: true}, w.member).(*wire.Head).Advice.Holders)
+				*named = len(w.houses[w.members[0].ID].Query(proof.Key{}, &wire.Query{Block: w.ref().Block, TakesCaches: true}, w.member).(*wire.Head).Advice.Holders)
 			})
 		}
 		if w.crowd(1.5, 12*time.Second); first == 0 || later > 0 {

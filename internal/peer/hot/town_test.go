@@ -18,6 +18,7 @@ import (
 	"lanternpost.org/lanternpost/internal/peer/hot"
 	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/common/piece"
+	"lanternpost.org/lanternpost/internal/protocol/peer/cohort"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -92,6 +93,9 @@ type house struct {
 	queue      *flow.Uplink[func(refused bool)]
 	timerIsSet bool
 	isAMember  bool
+	seat       int
+	sent       atomic.Int64                    // bytes of replies
+	replayed   atomic.Pointer[wire.ProxyReply] // its first, which a liar gives to every reader
 }
 
 func inTown(t *testing.T, p plan, f func(*town)) {
@@ -103,8 +107,9 @@ func inTown(t *testing.T, p plan, f func(*town)) {
 		addrs := []string{"/ip4/203.113.100.100/tcp/8640"}
 		w.route = &wire.Route{Charter: w.cohort.Charter, Addrs: slices.Repeat([][]string{addrs}, 7)}
 		w.members = w.route.Contacts()
-		for _, member := range w.members {
-			w.build(member.ID, p.cohortMbit).isAMember = true
+		for seat, member := range w.members {
+			h := w.build(member.ID, p.cohortMbit)
+			h.isAMember, h.seat = true, seat
 		}
 		for i := range p.peers {
 			w.others = append(w.others, proof.Contact{ID: proof.Key{byte(i), byte(i >> 8), byte(p.seed)}, Addrs: addrs})
@@ -210,7 +215,8 @@ func (w *town) serve(h *house, from proof.Key, request wire.Message) wire.Messag
 		return &wire.Failure{Reason: wire.ErrBusy}
 	}
 	reply := w.handle(h, from, request)
-	if length := len(wire.Append(nil, reply)); expected > 0 {
+	length := len(wire.Append(nil, reply))
+	if h.sent.Add(int64(length)); expected > 0 {
 		h.shaper.Charge(time.Now(), priority, length-expected)
 		h.release()
 	} else {
@@ -235,9 +241,22 @@ func (w *town) aim(h *house, g *wire.Guess) *wire.FetchPiece {
 func (w *town) handle(h *house, from proof.Key, request wire.Message) wire.Message {
 	switch r := request.(type) {
 	case *wire.Query:
-		head := h.Query(r, w.member).(*wire.Head)
+		head := h.Query(from, r, w.member).(*wire.Head)
 		head.Uplink = h.uplink()
 		return head
+	case *wire.ProxyQuery:
+		reply := cohort.SignHead(w.cohort.VotingKeys[h.seat], r, w.member)
+		h.Proxied(from, r, &reply.(*wire.SignedHead).Head)
+		return reply
+	case *wire.ProxyRead:
+		reply := h.ProxyRead(r)
+		if served, ok := reply.(*wire.ProxyReply); ok {
+			h.read.Add(1)
+			if h.replayed.CompareAndSwap(nil, served); h.lies.Load() {
+				return h.replayed.Load()
+			}
+		}
+		return reply
 	case *wire.Fetch:
 		c, _ := w.revisions.Load(r.Ref)
 		return copyOf(c.(*wire.Copy), r.MaxBytes)
@@ -257,7 +276,7 @@ func (w *town) handle(h *house, from proof.Key, request wire.Message) wire.Messa
 		if h.isAMember {
 			located = &wire.Located{Route: w.route}
 		}
-		h.Locate(r, located)
+		h.Locate(from, r, located)
 		return located
 	}
 	return wire.Fail(wire.ErrUnsupported)
@@ -394,8 +413,9 @@ func (w *town) crowd(times float64, lasts time.Duration) (visits []*visit) {
 			defer cancel()
 			reader := quorum.NewClient(verifier, 1, guides)
 			reader.Recall(memory)
+			reader.TakeProxies(id)
 			got, err := reader.Read(rpc.NewLink(ctx, street{w, id}), quorum.Read{Block: block})
-			if v.took = time.Since(start) - v.at; err != nil || floor.After(got.Revision()) {
+			if v.took = time.Since(start) - v.at; err != nil || !got.Fresh && w.size <= wire.MaxProxiedBytes || floor.After(got.Revision()) {
 				v.took = time.Hour
 			}
 		})

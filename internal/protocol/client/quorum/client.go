@@ -63,6 +63,8 @@ type Client struct {
 	advice    *recent.Map[proof.BlockID, recentAdvice]
 	directory atomic.Pointer[Directory]
 	searched  atomic.Int64
+	nonces    nonces
+	ofProxy   bool // it makes a [Proxy]'s reads
 }
 
 // NewClient returns a client that keeps up to maxRoutes routes, and a table of about as many peers.
@@ -112,23 +114,23 @@ type call struct {
 
 // approach begins a call without waiting. If it has no route, or one that has not been seen to
 // be current for a lease, it asks the way as well. So an old route costs no more than none.
-func (c *Client) approach(link rpc.Link, block proof.BlockID) call {
+func (c *Client) approach(link rpc.Link, block proof.BlockID, takesProxies bool) call {
 	known := c.routes.get(block)
 	if known == nil || c.expired(link, known) {
 		known = noRoute
 	}
-	return c.begin(link, block, known, true)
+	return c.begin(link, block, known, true, takesProxies)
 }
 
 func (c *Client) beginCall(link rpc.Link, block proof.BlockID, route *Route) call {
-	return c.begin(link, block, route, false)
+	return c.begin(link, block, route, false, false)
 }
 
-func (c *Client) begin(link rpc.Link, block proof.BlockID, route *Route, toRead bool) call {
+func (c *Client) begin(link rpc.Link, block proof.BlockID, route *Route, toRead, takesProxies bool) call {
 	k := call{Client: c, link: link, block: block, route: route}
 	if route == noRoute || k.now() >= route.usedAt().Add(c.genesis.Timing.Lease) {
 		k.search = c.newSearch(link, block, route)
-		k.search.request.ToRead = toRead
+		k.search.request.ToRead, k.search.request.TakesProxies = toRead, takesProxies
 		if d := c.directory.Load(); d != nil && toRead {
 			k.search.follow((*d)(block))
 		}

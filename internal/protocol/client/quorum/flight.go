@@ -51,14 +51,14 @@ func (r *read) open() {
 		r.cold = len(copies) > 1
 	}
 
-	now, plain := r.link.Now(), &wire.Query{Block: r.block, Revision: r.Revision, TakesCaches: !r.NoBytes}
+	now, plain := r.link.Now(), &wire.Query{Block: r.block, Revision: r.Revision, TakesCaches: !r.NoBytes, TakesProxies: r.proxies.taken}
 	if len(copies) == 1 { // its head comes with its copy, which saves a busy client a call in eight
 		copies[0].query, copies[0].queryAt = r.copyQuery(), now
 		if r.AnyHolder && len(pieces) == 0 {
 			r.headsAt, unasked = now.Add(r.peers.HedgeAfter(flow.FlightBytes, r.peers.Reach(copies[0].Peer))), nil
 		}
 	}
-	proving := &wire.Query{Block: r.block, Revision: r.Revision, TakesCaches: !r.NoBytes, WithProof: true}
+	proving := &wire.Query{Block: r.block, Revision: r.Revision, TakesCaches: !r.NoBytes, TakesProxies: r.proxies.taken, WithProof: true}
 	r.queries = append(r.queries, plain, proving)
 	// Heads go first, so that they are not behind any bytes.
 	for _, s := range unasked {
@@ -88,7 +88,7 @@ func (r *read) open() {
 func (r *read) copyQuery() *wire.Query {
 	q := &wire.Query{Block: r.block, Revision: r.Revision, WithProof: true}
 	if !r.NoBytes {
-		q.MaxBytes, q.TakesCaches = r.atOnce, true
+		q.MaxBytes, q.TakesCaches, q.TakesProxies = r.atOnce, true, r.proxies.taken
 	} else {
 		q.MaxBytes = min(r.PeekBytes, r.atOnce)
 	}
@@ -119,7 +119,7 @@ func (r *read) timeoutFor(s *source) time.Duration {
 
 // plan returns whom to ask for a copy, and whom for each piece.
 func (r *read) plan(members []*source) (copies, pieces []*source) {
-	if r.Have != nil {
+	if r.Have != nil && !r.ofProxy { // a proxy is sent the copy only if that has changed
 		return nil, nil
 	}
 	now, sound := r.link.Now(), make([]*source, 0, len(members))

@@ -51,13 +51,22 @@ func (c *Client) Read(link rpc.Link, q Read) (Reading, error) {
 // it may return, it tries again for as long as there is reason to expect a change.
 func (c *Client) ask(link rpc.Link, q Read) (Reading, error) {
 	successions := len(c.verifier.Successions())
-	r := newRead(c.approach(link, q.Block), q)
+	takesProxies := c.takesProxies(&q)
+	r := newRead(c.approach(link, q.Block, takesProxies), q)
+	r.proxies.taken = takesProxies
 	r.patient, r.inLine, r.largest = q.Patient, q.InLine, c.sizes.begin()
 	if err := r.heed(wire.Read); err != nil {
 		return Reading{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	for attempt, began := 0, link.Now(); ; attempt++ {
-		if r.gather(); r.route == noRoute {
+		if r.gather(); r.proxies.served {
+			reading, _, err := r.conclude()
+			return reading, err
+		} else if r.needsProxies() && link.Err() == nil {
+			q.Direct = true
+			return c.ask(link, q)
+		}
+		if r.proxies.taken = false; r.route == noRoute {
 			if err := r.settle(); err != nil && r.turnToSpares() {
 				reading, _, err := r.conclude()
 				return reading, err
@@ -160,6 +169,7 @@ type read struct {
 
 	leavers leavers
 	spares  spares
+	proxies proxies
 	beganAt time.Time
 
 	peeked *wire.Copy // whose bytes have come for PeekBytes, and match its proof
@@ -215,8 +225,8 @@ func (r *read) gather() {
 	r.recallAdvice()
 	r.tally.ForgetHeads()
 	r.forgetClaims()
-	for {
-		if r.asked != r.route {
+	for !r.proxies.served {
+		if r.releaseGuides(); r.asked != r.route {
 			r.enlist()
 		}
 		r.takeTips()
@@ -293,6 +303,9 @@ func (r *read) source(id proof.Key) *source {
 }
 
 func (r *read) take(a rpc.Answer) {
+	if r.takeProxied(a) {
+		return
+	}
 	r.heedWarning(a)
 	s := r.source(a.From.ID)
 	if s != nil && (a.Err == nil || errors.Is(a.Err, wire.ErrMissing)) {
@@ -357,6 +370,7 @@ func (r *read) takeHead(s *source, a rpc.Answer) {
 		r.crowded++
 	}
 	r.takeTip(tip{s.ID, s.head.Advice})
+	r.noteProxies(s.head.Advice.Proxies)
 	r.follow(s.Contact, s.head.Term)
 	if r.Have != nil && s.head.Revision == r.Have.Proof.Proposal.Revision && s.head.Revision.After(r.tally.Served().Revision()) {
 		_, _ = r.takeProof(s, &r.Have.Proof)

@@ -34,6 +34,8 @@ const mostJitter = 15 * time.Millisecond
 func (r *read) pursue() (wake time.Time) {
 	if r.satisfied() {
 		return time.Time{}
+	} else if r.needsProxies() {
+		return r.pursueProxies()
 	}
 	now := r.link.Now()
 	wait := func(until time.Time) {

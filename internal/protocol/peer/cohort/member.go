@@ -139,6 +139,8 @@ func (m *Member) Handle(from proof.Key, request wire.Message) wire.Message {
 		return m.acknowledge(from, r)
 	case *wire.Query:
 		return reply(m.query(r))
+	case *wire.ProxyQuery:
+		return SignHead(m.VotingKey, r, func(q wire.Message) wire.Message { return m.Handle(from, q) })
 	case *wire.Fetch:
 		return reply(m.fetch(r))
 	case *wire.FetchBytes:

@@ -45,6 +45,19 @@ func (m *Member) query(q *wire.Query) (wire.Message, error) {
 	return head, nil
 }
 
+// SignHead answers a proxy with the head that member gives to a query for the newest revision.
+func SignHead(votingKey proof.Secret, r *wire.ProxyQuery, member func(wire.Message) wire.Message) wire.Message {
+	answer := member(&wire.Query{Block: r.Block, TakesCaches: true})
+	if head, ok := answer.(*wire.Head); ok && r.WithCopy && head.Hash != r.Unless {
+		answer = member(&wire.Query{Block: r.Block, TakesCaches: true, WithProof: true, MaxBytes: wire.MaxProxiedBytes})
+	}
+	head, ok := answer.(*wire.Head)
+	if !ok {
+		return answer
+	}
+	return &wire.SignedHead{Head: *head, Signature: votingKey.Sign(wire.HeadDigest(r.Block, r.Root, *head))}
+}
+
 // hides reports whether an order to prune a revision is waiting. No order hides the newest, which is the one most asked for.
 func (m *Member) hides(block proof.BlockID, revision proof.Revision) bool {
 	if top, _ := m.Store.Top(block); !top.Newest.Revision.After(revision) {

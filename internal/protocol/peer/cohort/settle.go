@@ -35,6 +35,9 @@ func (m *Member) settle(p *proof.Proof) (wire.Message, error) {
 	whole := cmp.Or(entryErr, topErr) == nil && (e.Held || top.Newest.Revision == ref.Revision)
 	settled.Keeps = err == nil && (pruned || whole && m.Store.ProofDurable(ref))
 	settled.Standing = m.ReadersStanding(ref.Block) // last, so that whoever closes the term will find the proof
+	if settled.Keeps {
+		settled.Signature = m.VotingKey.Sign(wire.KeepsDigest(ref, settled.Standing))
+	}
 	return settled, nil
 }
 

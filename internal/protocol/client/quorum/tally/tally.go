@@ -28,6 +28,7 @@ type Question struct {
 	ForList      bool           // an unconfirmed tombstone is of as much use as any other revision, so the read does not wait for more
 	Patient      bool           // wait for an overloaded cohort, rather than be refused at once
 	OutlastStall bool           // wait through a stall for members that are needed to confirm the answer
+	Direct       bool           // ask the members, even if they would rather have a proxy asked
 	Have         *wire.Copy     // what an earlier read returned; it saves fetching and hashing those bytes again
 
 	InLine func(since time.Time) // if set, it is told of time that the read has spent behind others that were served
