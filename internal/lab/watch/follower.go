@@ -58,7 +58,7 @@ type tap struct {
 
 func (t tap) Go(to proof.Contact, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
 	switch request.(type) {
-	case *wire.Heartbeat, *wire.FetchSeat, *wire.FetchDirectory, *wire.Close:
+	case *wire.Heartbeat, *wire.FetchSeat, *wire.FetchDirectory, *wire.AskClosed:
 		sent := t.follower.sent(request)
 		t.caller.Go(to, request, timeout, func(reply wire.Message, err error) {
 			t.follower.answered(request, sent, reply)
@@ -78,8 +78,8 @@ func (f *Follower) sent(request wire.Message) Time {
 		if s := f.seats[m.Prefix]; s != nil && !m.SkipPast {
 			s.asked = cmp.Or(s.asked, at)
 		}
-	case *wire.Close:
-		if s := f.seats[m.New.Charter.Prefix]; s != nil && s.term == m.New.Charter.Term {
+	case *wire.AskClosed:
+		if s := f.seats[m.Prefix]; s != nil && s.term == m.New {
 			s.closed = cmp.Or(s.closed, at)
 		}
 	}

@@ -103,6 +103,9 @@ func (r *run) founding() []Phase {
 	)
 }
 
+// newsSpread is twice the time over which the last heartbeats of the dead are spread.
+const newsSpread Time = 10_000
+
 // loaded returns the phases from the start of the load on. Of several deaths, it follows the first.
 func (r *run) loaded() (phases []Phase) {
 	ended := cmp.Or(r.first(LoadEnded), r.end)
@@ -117,9 +120,13 @@ func (r *run) loaded() (phases []Phase) {
 	phases = r.stretch("calm", r.first(LoadBegan), min(cmp.Or(died, ended), surges[0]))
 	if died != 0 {
 		noticed, handedOver, copied := r.repair(r.by[Died][0].IDs)
-		start, done := ended, ended
+		start, done, due := ended, ended, r.by[Died][0].Due
+		from := due
+		if len(noticed) > 0 { // stand-ins take over sooner, and copy only then
+			from = min(due, noticed[len(noticed)/2].At-newsSpread)
+		}
 		// A cohort that loses another member meanwhile may be refilled long before the rest.
-		if i := slices.IndexFunc(noticed, func(e Record) bool { return e.At >= r.by[Died][0].Due }); i >= 0 {
+		if i := slices.IndexFunc(noticed, func(e Record) bool { return e.At >= from }); i >= 0 {
 			start = noticed[i].At
 		}
 		if len(copied) > 0 {
@@ -128,7 +135,7 @@ func (r *run) loaded() (phases []Phase) {
 		phases = slices.Concat(phases,
 			r.work("noticing", "cohorts", len(noticed), died, noticed),
 			r.work("handovers", "cohorts", len(noticed), start, handedOver),
-			r.work("copying", "cohorts", len(noticed), start, copied),
+			r.work("copying", "cohorts", len(noticed), max(start, due), copied),
 			r.stretch("the whole repair", start, done),
 			r.stretch("after it", done, surges[0]),
 		)

@@ -67,6 +67,19 @@ func TestRepairIsFollowedOnlyWhereTheDeadSat(t *testing.T) {
 	}
 }
 
+func TestHandoversCountFromTheStandInsAndCopyingFromTheEndOfTheSilence(t *testing.T) {
+	records := []Record{
+		{At: origin, Event: Began, Threshold: 1}, {At: second(10), Event: Died, IDs: []string{"dead"}, Due: second(605)},
+		{At: second(52), Event: TookOver, Cohort: "a", Term: 9, Heard: second(50), IDs: []string{"dead"}},
+		{At: second(612), Event: Copied, Cohort: "a", Term: 9},
+	}
+	for name, want := range map[string]string{"handovers": "2.0 2.0 2.0 0", "copying": "7.0 7.0 7.0 0"} {
+		if got := times(phase(t, records, name).Finishes); got != want {
+			t.Errorf("%s: %s, want %s", name, got, want)
+		}
+	}
+}
+
 // leases answers each heartbeat with the next.
 type leases chan *wire.Lease
 
