@@ -42,17 +42,28 @@ func (*findingsCommand) Run(ctx context.Context, g *globals) error {
 	})
 }
 
-type statusCommand struct{}
+type statusCommand struct {
+	// Sample takes seconds at any size, where to ask 40,000 peers takes minutes. It is off because it sees a fault outside its sample
+	// only once the ledger does. Give it for a quick look at a network of thousands. See journal/where-the-time-goes.md.
+	Sample bool `help:"Ask the stewards and at most 256 peers, as the dashboard does, and estimate the rest."`
+}
 
-func (*statusCommand) Run(ctx context.Context, g *globals) error {
+func (cmd *statusCommand) Run(ctx context.Context, g *globals) error {
 	return g.callNetwork(ctx, func(ctx context.Context, c *client.Client) error {
-		s, err := c.Network().Status(showSurvey(ctx))
+		ask := c.Network().Status
+		if cmd.Sample {
+			ask = c.Network().Glance
+		}
+		s, err := ask(showSurvey(ctx))
 		if err != nil {
 			return err
 		}
 		state := "state\t" + string(s.State)
 		for _, reason := range s.Reasons {
 			state += "\n\t" + reason
+		}
+		if s.Sampled > 0 {
+			state += fmt.Sprintf("\nsample\t%d cohorts, from which revisions and repair are estimated; a fault in another shows only if the ledger knows of it", s.Sampled)
 		}
 		for _, id := range s.Without {
 			state += fmt.Sprintf("\nstewards\tstarted with --without %v", id)

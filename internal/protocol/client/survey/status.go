@@ -79,7 +79,7 @@ type Status struct {
 	Findings []Finding      `json:"-"`         // the gravest first
 	// Sampled is the number of cohorts that were asked, if not all were.
 	// Revisions and repair are then estimates.
-	Sampled int `json:"-"`
+	Sampled int `json:"cohorts_sampled,omitempty"`
 }
 
 // UnderWay returns the part of the backlog that waits for nothing but its turn.
