@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/client/survey"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -39,6 +40,13 @@ func (n *Network) Content(ctx context.Context, r *Remnant) ([]byte, error) {
 	link, end := n.link(ctx)
 	defer end()
 	return r.Bytes(link, n.quorum.Peers())
+}
+
+// GiveBack hands a proven revision to its cohort, and returns once t members have it on disk, or know that it has been erased. It makes no new revision.
+func (n *Network) GiveBack(ctx context.Context, p *proof.Proof, content []byte) error {
+	link, end := n.link(ctx)
+	defer end()
+	return n.quorum.Resupply(link, wire.Copy{Proof: *p, Bytes: content})
 }
 
 // MoveOptions adjusts a move or an import. Whatever is moved is fresh and anchored in the new network,

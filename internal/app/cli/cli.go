@@ -107,6 +107,7 @@ type grammar struct {
 
 	Peer    peerCommand          `cmd:"" daemon:"" group:"Daemons" ignores:"collection" help:"Hold blocks."`
 	Steward stewardCommand       `cmd:"" daemon:"" group:"Daemons" ignores:"collection" help:"Keep the ledger of membership."`
+	Keep    keepCommand          `cmd:"" daemon:"" group:"Daemons" ignores:"collection" help:"Keep a whole copy of some collections, and give the network back whatever it loses of them."`
 	Gateway publicGatewayCommand `cmd:"" daemon:"" group:"Daemons" help:"Serve blocks and folders over HTTP."`
 
 	Completion completionCommand `cmd:"" group:"Shell" ignores:"home,genesis,collection" help:"Print a script that completes commands and flags."`

@@ -319,12 +319,33 @@ type restoreCommand struct {
 	Overwrite bool `help:"Replace, and with --sync delete, even files whose bytes no revision has. They are then lost."`
 	// Bag gains no speed. It is off because it puts the files one folder down. Give it to hand a folder to another archive. See journal/bags.md.
 	Bag bool `help:"Make DIR a BagIt bag, with the files in DIR/data and the receipt as a tag file."`
+	// From gains no speed. It is off because a keeper cannot show that it is up to date. Give it when the network is out of reach. See journal/keepers.md.
+	From string `path:"once" placeholder:"DIR" help:"Use no network: read from the keeper that has this home. The answer is always unconfirmed."`
 	versionFlag
 	caveatFlag
 }
 
+// deliverKept is [versionFlag.deliver] from a keeper's home.
+func (cmd *restoreCommand) deliverKept(ctx context.Context, g *globals, name string, flag caveatFlag, f func(*archive.Folder) error) error {
+	a, err := g.openKept(cmd.From)
+	if err != nil {
+		return err
+	} else if encloses(keptDir(cmd.From), cmd.Dir) || encloses(cmd.Dir, cmd.From) && cmd.Sync {
+		return badInput("that would change the keeper's own files; name another folder than %s", cmd.Dir)
+	}
+	folder, err := a.OpenAny(ctx, name, client.GetOptions{Revision: cmd.Revision.Revision})
+	if err != nil {
+		return err
+	}
+	return flag.delivered(cmd.use(folder, f), folder.Doubts())
+}
+
 func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
-	return cmd.deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
+	deliver := cmd.deliver
+	if cmd.From != "" {
+		deliver = cmd.deliverKept
+	}
+	return deliver(ctx, g, cmd.Name, cmd.caveatFlag, func(folder *archive.Folder) error {
 		progress, stop := showProgress()
 		restore := folder.Restore
 		if cmd.Bag {

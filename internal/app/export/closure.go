@@ -42,9 +42,8 @@ func (e *Export) AddChunks(ctx context.Context, later *client.Salvage) ([]*clien
 		has[stemOf(r.Ref())] = true
 	}
 	more := slices.DeleteFunc(slices.Concat(later.Blocks...), func(r *client.Remnant) bool {
-		_, isChunk := archive.ChunkOf(r.Proof().Proposal.Name)
 		// An erasure would take from the export a chunk that it may need.
-		return !isChunk || has[stemOf(r.Ref())] || r.Proof().Proposal.Deleted
+		return !isChunk(r) || has[stemOf(r.Ref())] || r.Proof().Proposal.Deleted
 	})
 	e.Add(more)
 	return more, e.writeProofs(ctx, more)

@@ -6,7 +6,7 @@
 //	export.json                   the index: which revisions belong to the export, and what is in doubt
 //	import-*.journal              what has been imported into one collection of one network
 //
-// No file is ever deleted, since it may be the last copy. A revision that has been pruned only leaves the index.
+// An export deletes no file, since it may be the last copy. A revision that has been erased only leaves the index, unless a [Keeper] tends the folder.
 package export
 
 import (
@@ -77,14 +77,22 @@ func Write(ctx context.Context, dir string, signer proof.Secret, genesis *proof.
 }
 
 func (e *Export) writeProofs(ctx context.Context, revisions []*client.Remnant) error {
+	verifier, err := e.verifier()
+	if err != nil {
+		return err
+	}
 	return Each(ctx, revisions, func(_ context.Context, r *client.Remnant) error {
 		file, err := r.Proof().MarshalBinary()
 		if kept, _ := os.ReadFile(e.path(r, ".proof")); err != nil || bytes.Equal(kept, file) {
 			return err
+		} else if old, err := e.load(verifier, entry{File: stemOf(r.Ref())}); err == nil && isDated(old) && !isDated(r) {
+			return nil // a stamp that the network has lost could not be had again
 		}
 		return durable.WriteFile(e.path(r, ".proof"), file, 0o644)
 	})
 }
+
+func isDated(r *client.Remnant) bool { return r.Stamped() && r.Verdict() == proof.Anchored }
 
 func (e *Export) verifier() (*proof.Verifier, error) {
 	genesis, err := home.Genesis(e.Dir)
@@ -135,14 +143,18 @@ func readAtMost(path string, limit int64) ([]byte, error) {
 
 // Bytes is a Fetch from the folder.
 func (e *Export) Bytes(_ context.Context, r *client.Remnant) ([]byte, error) {
-	if r.Proof().Proposal.Size == 0 {
+	return e.content(&r.Proof().Proposal)
+}
+
+func (e *Export) content(p *proof.Proposal) ([]byte, error) {
+	if p.Size == 0 {
 		return nil, nil
 	}
-	data, err := readAtMost(e.path(r, ".bytes"), proof.MaxBlockBytes)
+	data, err := readAtMost(filepath.Join(e.Dir, stemOf(p.Ref())+".bytes"), proof.MaxBlockBytes)
 	if err != nil {
-		return nil, fmt.Errorf("%w: the export lacks the bytes of revision %v: %v", client.ErrRefused, r.Revision(), err)
+		return nil, fmt.Errorf("%w: the export lacks the bytes of revision %v: %v", client.ErrRefused, p.Revision, err)
 	}
-	return data, r.Proof().Proposal.CheckContent(data)
+	return data, p.CheckContent(data)
 }
 
 // Keep saves the bytes of a revision, unless the folder has them. Only its owner may read them, since they may have been pruned.
