@@ -149,7 +149,7 @@ func (d *Duration) UnmarshalText(b []byte) error {
 type Timing struct {
 	Heartbeat Duration `json:"heartbeat"` // between a peer's heartbeats
 	Lease     Duration `json:"lease"`     // how long one keeps a term open
-	Silence   Duration `json:"silence"`   // before a silent peer is unseated
+	Silence   Duration `json:"silence"`   // before a silent peer is given up; it may have stand-ins sooner
 	Outage    Duration `json:"outage"`    // the same, while over half of all peers are silent
 	Rekey     Duration `json:"rekey"`     // least time between terms caused by one peer's restarts
 	Handover  Duration `json:"handover"`  // before a term that cannot get ready is opened incomplete

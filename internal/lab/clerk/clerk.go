@@ -1,8 +1,9 @@
-// Package clerk drives the ledger that ships, in virtual time, with the signed transactions that its stewards and peers would send.
+// Package clerk drives the ledger that ships, in virtual time, with the transactions that its stewards and peers would send.
 // It stands in for consensus, and knows nothing of what peers do between their transactions.
 package clerk
 
 import (
+	"errors"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
@@ -15,8 +16,9 @@ import (
 type Clerk struct {
 	*ledger.State
 	keys   *prooftest.Network
-	outbox []*record.Tx
+	outbox []record.Checked
 	silent []proof.Key
+	err    error // of the transactions that were not fit to send
 }
 
 // New returns the clerk of a network with no peers yet. Its genesis has the public timers, and whatever adjust changes.
@@ -36,7 +38,11 @@ func (c *Clerk) Founded() proof.Time { return c.keys.Now }
 
 // Send puts a peer's transaction in the next block.
 func (c *Clerk) Send(from proof.Secret, body record.Body) {
-	c.outbox = append(c.outbox, record.Sign(c.keys.Genesis.Network, from, body))
+	c.post(record.Own(c.keys.Genesis, from, 0, body))
+}
+
+func (c *Clerk) post(tx record.Checked, err error) {
+	c.outbox, c.err = append(c.outbox, tx), errors.Join(c.err, err)
 }
 
 // Enrol has a peer join, on an invitation of its own that vouches for its disk. Its id is its voting key too.
@@ -67,19 +73,19 @@ func (c *Clerk) NextBlock(gap time.Duration) (at proof.Time, ok bool) {
 
 // Block makes a block of all that has been sent.
 func (c *Clerk) Block(now proof.Time) (ledger.Outcome, error) {
-	c.observe()
+	if c.observe(); c.err != nil {
+		return ledger.Outcome{}, c.err
+	}
 	c.Begin(now)
 	for _, tx := range c.outbox {
-		checked, err := tx.Check(c.keys.Genesis)
-		if err != nil {
-			return ledger.Outcome{}, err
-		}
-		_ = c.Apply(checked) // refusals are ordinary, as of a report on a term that has ended
+		_ = c.Apply(tx) // refusals are ordinary, as of a report on a term that has ended
 	}
 	outcome := c.End()
 	c.outbox = c.outbox[:0]
 	for _, steward := range c.keys.Stewards {
-		c.outbox = append(c.outbox, c.Duties(steward)...)
+		for _, tx := range c.Duties(steward) {
+			c.post(tx.Check(c.keys.Genesis))
+		}
 	}
 	return outcome, nil
 }
@@ -91,7 +97,7 @@ func (c *Clerk) observe() {
 	n := min(len(c.silent), record.MaxObserved)
 	body := &record.Observe{Silent: c.silent[:n:n]}
 	for _, steward := range c.keys.Stewards[:c.Council().Quorum()] {
-		c.outbox = append(c.outbox, record.SignSerial(c.keys.Genesis.Network, steward, c.Serial(steward.Key(), body.Kind())+1, body))
+		c.post(record.Own(c.keys.Genesis, steward, c.Serial(steward.Key(), body.Kind())+1, body))
 	}
 	c.silent = c.silent[n:]
 }

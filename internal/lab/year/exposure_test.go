@@ -18,7 +18,7 @@ func frail(t *testing.T, adjust func(*Plan)) (*seating, *observations) {
 	t.Parallel()
 	p := Target()
 	p.CohortSize, p.Threshold, p.SeatsPerPeer, p.Rotation, p.Liars, p.Ignorers = 3, 2, 5, 0.3, 0, 0
-	p.Bytes, p.Sample = 75e12, 312
+	p.Bytes, p.Sample, p.Disk = 75e12, 312, 50e9
 	adjust(&p)
 	s, err := found(&p)
 	must(t, err)
@@ -114,6 +114,7 @@ func TestEachBlockIsCountedByItsOwnHolders(t *testing.T) {
 // are left out, since roll calls catch those. There, too, no block is lost, or is short of t+1 holders for an hour.
 func TestADayWithoutStewardsGoesAsInTheSimulator(t *testing.T) {
 	p := Target()
+	p.CohortSize, p.Threshold, p.Disk = 7, 5, 50e9
 	p.Peers, p.Sample, p.SeatsPerPeer, p.Bytes, p.Liars = 40, 40, 3, 40*4096, 0
 	s, err := found(&p)
 	must(t, err)

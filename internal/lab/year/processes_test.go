@@ -79,6 +79,7 @@ func TestTheModelAgreesWithRealProcesses(t *testing.T) {
 
 func dieInTheModel(t *testing.T, times []time.Duration, seed uint64) outcome {
 	p := Target()
+	p.CohortSize, p.Threshold, p.Disk = 7, 5, 50e9
 	p.Peers, p.Sample, p.Bytes, p.Line = smallPeers, smallPeers, seatBlocks*blockBytes<<smallDepth, smallMbit*1e6/8
 	p.SeatsPerPeer, p.Timing, p.Rotation, p.Ignorers, p.Seed = smallSeats, proof.LocalTiming(), 0, 0, seed
 	s, err := found(&p)

@@ -68,9 +68,19 @@ func Target() Plan {
 	n := forecast.Target
 	return Plan{
 		Peers: int(n.Peers), Blocks: n.Blocks, Bytes: n.Bytes,
-		CohortSize: 7, Threshold: 5, SeatsPerPeer: 12, Timing: proof.PublicTiming(),
-		Rotation: n.Rotation, Abrupt: 1, Linger: time.Hour, Liars: 0.01, Ignorers: 0.01, Line: n.RepairBytesPerSecond, Disk: 50e9,
-		Dark: 0.3, Sample: 2500, Seed: 1,
+		CohortSize: 16, Threshold: 10, SeatsPerPeer: 27, Timing: proof.PublicTiming(),
+		Rotation: n.Rotation, Abrupt: 1, Linger: time.Hour, Liars: 0.01, Ignorers: 0.01, Line: n.RepairBytesPerSecond, Disk: 300e9,
+		Dark: 0.3, Sample: 1250, Seed: 1,
+	}
+}
+
+// Resize gives the plan cohorts of n, with the threshold that suits them and seats as large as before.
+// That is over two thirds, but for the largest cohorts, which can spare six members only with a lower one.
+func (p *Plan) Resize(n int) {
+	cohorts := math.Exp2(math.Floor(math.Log2(float64(p.Peers * p.SeatsPerPeer / p.CohortSize))))
+	p.CohortSize, p.Threshold, p.SeatsPerPeer = n, n-(n-1)/3, int(math.Ceil(cohorts*float64(n)/float64(p.Peers)))
+	if n == proof.MaxSigners {
+		p.Threshold--
 	}
 }
 

@@ -18,9 +18,17 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/year"
 )
 
+// seven is the target network with cohorts of the default size, in which losses and gaps are common enough to compare.
+func seven() year.Plan {
+	p := year.Target()
+	p.Resize(7)
+	p.Disk = 50e9
+	return p
+}
+
 func run(t *testing.T, adjust func(*year.Plan)) *year.Result {
 	t.Helper()
-	p := year.Target()
+	p := seven()
 	adjust(&p)
 	if err := p.Check(); err != nil {
 		t.Fatal(err)
@@ -34,13 +42,24 @@ func run(t *testing.T, adjust func(*year.Plan)) *year.Result {
 
 func brief(p *year.Plan) { p.Sample, p.Length = 78, 4*time.Hour }
 
-// The limits are not the targets, which the ledger misses. They are today's figures, with room for the chance in so small a run.
+// The limits are not the targets, which seven copies miss. They are today's figures, with room for the chance in so small a run.
 func TestTheLedgerDoesNoWorseThanItIsKnownTo(t *testing.T) {
 	slow.Test(t)
 	r := run(t, func(p *year.Plan) { p.Sample, p.Length, p.Liars, p.Ignorers = 156, 20*time.Hour, 0.1, 0 })
 	t.Logf("%.3g blocks, %.3g gaps, %.3f whole, %.2f Mbit/s", r.BlocksLost, r.Gaps, r.WholeInAnHour, r.RepairMbit)
-	if r.BlocksLost > 3e6 || r.Gaps > 25e3 || r.WholeInAnHour < 0.8 || r.RepairMbit > 3.6 {
+	if r.BlocksLost > 2e6 || r.Gaps > 3e3 || r.WholeInAnHour < 0.99 || r.RepairMbit > 3.6 {
 		t.Errorf("worse: %.3g blocks lost, %.3g gaps, %.3f whole in an hour, %.2f Mbit/s", r.BlocksLost, r.Gaps, r.WholeInAnHour, r.RepairMbit)
+	}
+}
+
+func TestTheCohortsThatTheManualGivesMeetTheTargets(t *testing.T) {
+	slow.Test(t)
+	r := run(t, func(p *year.Plan) {
+		*p = year.Target()
+		p.Sample, p.Length, p.Liars = 156, 8*time.Hour, 0.1
+	})
+	if r.BlocksLost >= 1 || r.Gaps >= 10 || r.WholeInAnHour < 0.99 || r.RepairMbit > 8 {
+		t.Errorf("%.3g blocks lost, %.3g gaps, %.3f whole in an hour, %.2f Mbit/s", r.BlocksLost, r.Gaps, r.WholeInAnHour, r.RepairMbit)
 	}
 }
 
@@ -57,8 +76,9 @@ func shipped(t *testing.T, file, text string) (path, source string) {
 // Each bug is planted in the shipped ledger, by an overlay that only the compiler sees.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range []struct{ name, file, old, new string }{
-		{"a cohort with no member to spare waits out the silence", "review.go", "r.writers(r.seats) <= r.genesis.Threshold &&", "false &&"},
+		{"a cohort with no member to spare waits out the silence", "review.go", "if !lost && !(endangered", "if st.Presence == record.Silent || !lost && !(endangered"},
 		{"the dead are expected back", "standin.go", "wait = min(wait, 2*p.away.lately(s.timing))", ""},
+		{"vacancies are heaped on the least loaded", "seating.go", "cmp.Compare(backlog, bestBacklog)", "0*bestBacklog"},
 		{"every replacement opens a gap", "review.go", "case stalled || r.chainFull():", "case stalled || replaced:"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
@@ -141,7 +161,7 @@ func TestPlansThatMakeNoSenseAreRefused(t *testing.T) {
 		"a small disk":    func(p *year.Plan) { p.Disk = 20e9 },
 		"negative outage": func(p *year.Plan) { p.Outage = -time.Hour },
 	} {
-		p := year.Target()
+		p := seven()
 		if spoil(&p); p.Check() == nil {
 			t.Errorf("%s: it was taken", name)
 		}

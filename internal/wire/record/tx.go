@@ -127,7 +127,7 @@ func (tx *Tx) Hash(network proof.Hash) proof.Hash {
 	return proof.Digest("lanternpost/tx", &network, (*unsigned)(tx))
 }
 
-// Checked is a transaction whose signatures hold. Only [Tx.Check] makes one.
+// Checked is a transaction that is known to be its sender's. Only [Tx.Check] and [Own] make one.
 type Checked struct {
 	tx   *Tx
 	hash proof.Hash
@@ -146,6 +146,17 @@ func (tx *Tx) Check(g *proof.Genesis) (Checked, error) {
 	if tx.Body == nil || !tx.Sender.Signed(hash, tx.Signature) {
 		return Checked{}, ErrSignature
 	}
+	return tx.checkAdmission(g, hash)
+}
+
+// Own returns the transaction of a sender whose secret the caller holds, for a ledger in the same process. It is left
+// unsigned, so no steward would take it. That spares a simulation most of its time.
+func Own(g *proof.Genesis, sender proof.Secret, serial uint64, body Body) (Checked, error) {
+	tx := &Tx{Sender: sender.Key(), Serial: serial, Body: body}
+	return tx.checkAdmission(g, tx.Hash(g.Network))
+}
+
+func (tx *Tx) checkAdmission(g *proof.Genesis, hash proof.Hash) (Checked, error) {
 	admission, purpose := AdmissionIn(tx.Body)
 	if err := admission.check(g, tx.Sender, purpose); err != nil {
 		return Checked{}, err

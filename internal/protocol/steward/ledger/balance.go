@@ -142,6 +142,8 @@ func (s *State) takeTurn(p *peer) (work int) {
 	var retry bool
 	cohorts, needs := p.seats, s.glutted
 	switch {
+	case s.glutted(p) && s.carriesOn(p):
+		retry = true
 	case s.glutted(p):
 		moves, retry = s.findTakers(p)
 	case s.hungry(p) && s.cramped(p):

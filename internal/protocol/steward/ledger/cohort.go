@@ -276,7 +276,9 @@ func (s *State) tally(c *cohort, sign int) {
 		s.history.use(ch.Term, sign)
 	}
 	for _, st := range c.seats {
-		if !st.bare {
+		if st.bare {
+			st.bareSeats += sign
+		} else {
 			st.load += sign * breadth(c.prefix().Len)
 		}
 	}

@@ -39,6 +39,9 @@ type peer struct {
 
 	behind       []proof.Prefix // where it says that it is still copying
 	behindNumber uint64         // of that list
+	bareSeats    int            // of its seats
+	begun        int            // seats that it has been set to copy in a row, each before it could report the last
+	begunAt      proof.Time     // the last of those
 
 	away        absences
 	vacated     []proof.Prefix // where it may have a place in a seat's line, or a term to hand over

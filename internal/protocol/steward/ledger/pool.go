@@ -105,5 +105,7 @@ func (im *image) codeShares(c *codec.Coder) {
 	for _, p := range im.roll {
 		codec.Uint(c, &p.behindNumber)
 		codec.List(c, &p.behind, record.MaxReady)
+		codec.Uint(c, &p.begun)
+		codec.Uint(c, &p.begunAt)
 	}
 }

@@ -157,13 +157,13 @@ func (r *review) replaceFull() (replaced bool) {
 // voters returns how many members can vote now.
 func (c *cohort) voters() int { return bits.OnesCount16(c.present() & c.ready) }
 
-// replaceLost gives away the seats of absent and evicted members. The merely silent keep theirs,
-// unless the cohort cannot spare another member. If that is only for want of room, the heir must have some.
+// replaceLost gives away the seats of absent and evicted members, and of those that are due a stand-in. Others that are silent
+// keep theirs, unless the cohort cannot spare another member. If that is only for want of room, the heir must have some.
 func (r *review) replaceLost() (replaced bool) {
 	endangered := r.writers(r.seats) <= r.genesis.Threshold && r.outage.phase != dark
 	onlyCramped := countLive(r.seats) > r.genesis.Threshold
 	for i, st := range r.seats {
-		lost := st.Presence == record.Absent || st.Presence == record.Evicted
+		lost := st.Presence == record.Absent || st.Presence == record.Evicted || r.dueStandIn(st.peer)
 		if !lost && !(endangered && r.missed(st.peer)) {
 			continue
 		}
@@ -370,7 +370,11 @@ func (r *review) served(i int) bool {
 		return false
 	}
 	// A newcomer can always be spared first, and its going would make the others wait anew.
-	overdue := max(st.until.Add(r.timing.Tenure/32), st.since.Add(r.timing.Handover))
+	// One that has had its seat back is no newcomer, or it could stay for ever by going silent now and then.
+	overdue := st.until.Add(r.timing.Tenure / 32)
+	if !st.forced || r.Level() < record.Level7 {
+		overdue = max(overdue, st.since.Add(r.timing.Handover))
+	}
 	return r.reached(r.settles) && r.rested(r.cohort) || r.reached(overdue) && r.canSpare(i)
 }
 

@@ -67,16 +67,19 @@ func TestLostPeerIsReplacedWithin20Seconds(t *testing.T) {
 }
 
 func TestSleeperKeepsItsSeatUnlessItsCohortIsInDanger(t *testing.T) {
-	n := newNetwork(t, 40, public)
-	ch := n.first()
-	n.kill(n.members(ch)[0])
-	n.run(5 * time.Minute)
-	if n.first() != ch {
-		t.Fatal("a lone sleeper lost its seat early")
-	}
-	n.kill(n.members(ch)[1])
-	if n.run(time.Second); n.first().Seat(ch.Members[0].ID) >= 0 {
-		t.Fatal("a cohort with only t live members waited for a sleeper")
+	// From level 7, all of this must be over before a stand-in is due.
+	for level, nap := range map[record.Level]time.Duration{record.Level6: 5 * time.Minute, record.Level7: 15 * time.Second} {
+		n := newNetwork(t, 40, public, atLevel(level))
+		ch := n.first()
+		n.kill(n.members(ch)[0])
+		n.run(nap)
+		if n.first() != ch {
+			t.Fatal("a lone sleeper lost its seat early")
+		}
+		n.kill(n.members(ch)[1])
+		if n.run(time.Second); n.first().Seat(ch.Members[0].ID) >= 0 {
+			t.Fatal("a cohort with only t live members waited for a sleeper")
+		}
 	}
 }
 
@@ -432,7 +435,7 @@ func TestTheSeatsOfACrowdOfDeadPeersAreGivenAwayInTurn(t *testing.T) {
 		t.Errorf("%d cohorts that cannot write are waiting", stuck)
 	}
 	n.until(4*heartbeat, "every cohort can spare a member", func() bool { return waiting(2) == 0 })
-	n.until(n.g.Timing.Silence.Std(), "all are absent", func() bool { return n.Status().Peers[record.Absent] == dead })
+	n.run(StandInAfter(&n.g.Timing) - n.AwayFor(n.nodes[0].id) - SilentAfter(&n.g.Timing))
 
 	want := heartbeat * time.Duration(waiting(1)*n.g.CohortSize) / (peers - dead)
 	took := n.until(12*heartbeat, "all are replaced", func() bool { return waiting(1) == 0 })

@@ -70,9 +70,9 @@ func clashes(seats []seat, i int, p *peer) (n int) {
 }
 
 // heir chooses a peer for the i'th seat: a candidate of another operator that still has the
-// cohort's bytes, or else the least loaded. It returns nil only if every peer of the pool is a member already.
+// cohort's bytes, or else has least to copy, or else is least loaded. It returns nil only if every peer of the pool is a member already.
 func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
-	size, bestFlaws := breadth(prefix.Len), 0
+	size, bestFlaws, bestBacklog := breadth(prefix.Len), 0, 0
 	for _, p := range s.candidates(prefix) {
 		if holds(seats, p) {
 			continue
@@ -88,8 +88,9 @@ func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
 		if flaws *= 2; !s.keepsCopies(seats, p) {
 			flaws++
 		}
-		if best == nil || cmp.Or(cmp.Compare(flaws, bestFlaws), compareLoad(p, size, best, size)) < 0 {
-			best, bestFlaws = p, flaws
+		backlog := s.backlog(p, size)
+		if best == nil || cmp.Or(cmp.Compare(flaws, bestFlaws), cmp.Compare(backlog, bestBacklog), compareLoad(p, size, best, size)) < 0 {
+			best, bestFlaws, bestBacklog = p, flaws, backlog
 		}
 	}
 	return best

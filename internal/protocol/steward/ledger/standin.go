@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
@@ -44,6 +45,24 @@ func (st *seat) empty(now proof.Time) {
 		st.line = slices.Clone(st.line)
 		st.line[i].came = now
 	}
+}
+
+// StandInAfter returns for how long a silent member keeps its seats from level 7. That is a fifteenth of the Silence, which
+// is 40 s in the public timing, unless that is under two leases: a restart or a few lost heartbeats should not cost two terms.
+// The member is expected back for the rest of the Silence, so its stand-ins fetch nothing unless [State.fill] needs them to.
+func StandInAfter(t *proof.Timing) time.Duration {
+	if early := t.Silence / 15; early/2 >= t.Lease {
+		return early.Std()
+	}
+	return t.Silence.Std()
+}
+
+// dueStandIn reports whether p has been silent for that long. An outage excuses it for as long as it puts off its absence.
+// A term that is opening is not cut short for it.
+func (r *review) dueStandIn(p *peer) bool {
+	early := span(r.timing.Silence - proof.Duration(StandInAfter(r.timing)))
+	return r.Level() >= record.Level7 && early > 0 && p.Presence == record.Silent && r.outage.phase != dark && r.isReady() &&
+		r.elapsed(max(r.absentAt(p)-early, r.outage.until))
 }
 
 // claimant returns the peer of a place in a line, or nil if it can no longer be taken to have the bytes.
@@ -130,11 +149,24 @@ func (s *State) fill(c *cohort) {
 	for _, hadBytes := range []bool{true, false} { // first those who have least to fetch
 		for i := range c.seats {
 			if st := &c.seats[i]; holding < s.genesis.Threshold && st.bare && st.live() && (!hadBytes || st.rank(st.ID) >= 0) {
-				s.fillSeat(c, st, 0)
+				s.fillSeat(c, st, s.vacantSince(st))
 				holding++
 			}
 		}
 	}
+}
+
+// vacantSince returns the [holder.came] of a stand-in that must fetch though somebody is awaited. It fills a vacancy
+// all the same if that one is awaited only because its Silence is not over.
+func (s *State) vacantSince(st *seat) proof.Time {
+	doubtful := func(h holder) bool {
+		p := s.claimant(h)
+		return p != nil && p.Presence == record.Silent && s.expected(p) <= s.clock.now
+	}
+	if s.Level() >= record.Level7 && slices.ContainsFunc(st.seniors(), doubtful) {
+		return s.clock.now
+	}
+	return 0
 }
 
 func (s *State) dependable(st *seat) bool {
@@ -143,9 +175,10 @@ func (s *State) dependable(st *seat) bool {
 }
 
 func (s *State) fillSeat(c *cohort, st *seat, came proof.Time) {
-	st.bare, st.load = false, st.load+breadth(c.prefix().Len)
+	st.bare, st.bareSeats, st.load = false, st.bareSeats-1, st.load+breadth(c.prefix().Len)
 	if s.Level() >= record.Level7 {
 		s.bookTurn(st.peer) // this seat may be more than it has room for
+		st.begun, st.begunAt = s.unreported(st.peer)+1, s.clock.now
 	}
 	if st.rank(st.ID) >= 0 {
 		return
