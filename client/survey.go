@@ -28,6 +28,8 @@ type (
 	Status = survey.Status
 	// A Release is the Stewards and Peers that run one program, and the highest level that it Supports.
 	Release = survey.Release
+	// Churn is the Rate at which seats fall vacant, and the Loss that a Status expects of it.
+	Churn = survey.Churn
 	// A State is a network's health in one word.
 	State = survey.State
 )

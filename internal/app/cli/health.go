@@ -76,8 +76,15 @@ func (cmd *statusCommand) Run(ctx context.Context, g *globals) error {
 			fmt.Sprintf("revisions\t%s%d", s.AtLeast(), s.Revisions),
 			"repair backlog\t" + outlook(s),
 			"oldest scrub\t" + oldestScrub(s),
-		}, levelRows(s)...)))
+		}, append(churnRows(s), levelRows(s)...)...)))
 	})
+}
+
+func churnRows(s *client.Status) []string {
+	if s.Churn == nil || !s.Churn.Conclusive {
+		return nil
+	}
+	return []string{fmt.Sprintf("churn\t%.2g%% of seats an hour; expect to lose %.2g revisions a year", 100*s.Churn.Rate, s.Churn.Loss)}
 }
 
 // oldestScrub says how long rot may have gone unnoticed.

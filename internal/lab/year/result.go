@@ -50,6 +50,8 @@ type Result struct {
 		P99 float64 `json:"p99"`
 	} `json:"minutes_until_whole"`
 	MovesPerDeparture float64 `json:"moves_per_departure"`
+	// Expected is the blocks lost a year that the command status would give, from what the ledger has measured.
+	Expected float64 `json:"ledger_expects_lost"`
 
 	Model Model `json:"model"`
 	plan  *Plan
@@ -91,7 +93,7 @@ type Model struct {
 }
 
 func (o *observations) result() *Result {
-	r := &Result{Copies: o.copies, plan: o.Plan, Model: Model{
+	r := &Result{Copies: o.copies, Expected: o.Blocks * o.churn.LossAYear(o.CohortSize), plan: o.Plan, Model: Model{
 		Peers: o.modelPeers(), Cohorts: o.cohorts, CohortSize: o.CohortSize, Threshold: o.Threshold,
 		SeatBytes: o.Bytes / o.allCohorts(), Hours: o.length().Hours(), Seed: o.Seed,
 	}}

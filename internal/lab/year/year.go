@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/lab/forecast"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -146,6 +147,7 @@ type observations struct {
 	cohorts int
 	copies  int // the most seats of one cohort that were to hold its bytes
 
+	churn   record.Churn // as the ledger had measured it by the end of the plain run
 	batches []*counts
 	steady  evidence
 	passes  []*counts // through the outage
@@ -165,7 +167,7 @@ func (p *Plan) observe(ctx context.Context) (*observations, error) {
 	if err := o.countPlainly(ctx, w, length); err != nil {
 		return nil, err
 	}
-	o.copies = w.mostCopies()
+	o.copies, o.churn = w.mostCopies(), s.ledger.Status().Churn
 	var vacancies []*vacancy
 	for _, c := range o.batches {
 		vacancies = append(vacancies, c.vacancies...)

@@ -52,6 +52,15 @@ func TestTheLedgerDoesNoWorseThanItIsKnownTo(t *testing.T) {
 	}
 }
 
+// It is a formula with a power of six, so this is as near as it can be asked to come.
+func TestTheLossThatStatusExpectsIsWithinAFactorOfThreeOfTheModels(t *testing.T) {
+	slow.Test(t)
+	r := run(t, func(p *year.Plan) { p.Sample, p.Length = 312, 20*time.Hour })
+	if ratio := r.Expected / r.BlocksLost; !(ratio > 1.0/3 && ratio < 3) {
+		t.Errorf("it expects %.3g blocks, and the model %.3g", r.Expected, r.BlocksLost)
+	}
+}
+
 func TestTheCohortsThatTheManualGivesMeetTheTargets(t *testing.T) {
 	slow.Test(t)
 	r := run(t, func(p *year.Plan) {

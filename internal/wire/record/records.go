@@ -160,6 +160,8 @@ type Status struct {
 	// Acknowledged is the epoch up to which the stewards have voted to accept losses, and Accepted the write-offs until then.
 	Acknowledged proof.Term
 	Accepted     uint64
+
+	Churn Churn
 }
 
 // Unacknowledged returns the number of write-offs that the stewards have not voted to accept.
@@ -183,6 +185,7 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Registry)
 	codec.Uint(c, &s.Acknowledged)
 	codec.Uint(c, &s.Accepted)
+	s.Churn.Code(c)
 	for i := range s.Reports {
 		codec.Uint(c, &s.Reports[i])
 	}

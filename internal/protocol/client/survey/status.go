@@ -70,6 +70,9 @@ type Status struct {
 	// Unscrubbed counts the seated peers that have answered, and have yet to complete their first scrub.
 	Unscrubbed int `json:"peers_unscrubbed"`
 
+	// Churn is nil if the stewards are out of reach, or the network is below level 7.
+	Churn *Churn `json:"churn"`
+
 	Coverage
 	CutShort bool           `json:"cut_short"` // the time ran out before every peer had had its chance to answer
 	Diskless int            `json:"-"`         // seated peers that say that their disks are out of service
@@ -221,7 +224,7 @@ func (s Surveyor) status(link rpc.Link, l *ledger, r roll) (*Status, error) {
 		}
 	} else {
 		status.readLedger(l)
-		status.Levels = l.levels(g)
+		status.Levels, status.Churn = l.levels(g), l.churn(g, status.Revisions)
 		if status.Unlisted = r.unlisted; len(part) == 0 {
 			status.Unlisted = max(status.Cohorts-len(r.seats), count(status.Cohorts > 0 && !r.seats.coversAll()))
 		}

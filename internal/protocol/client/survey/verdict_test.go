@@ -131,6 +131,7 @@ var conditions = []struct {
 	{"a steward is cut off from the others", func(w *world) { w.cutOff(wire.Ledger{Stalled: time.Hour}) }, Degraded, "1 steward is cut off"},
 	{"a steward is cut off from the peers", func(w *world) { w.cutOff(wire.Ledger{Unheard: 9}) }, Degraded, "1 steward is cut off"},
 	{"an operator has three seats", func(w *world) { w.ledger.Status.Concentrated = 1 }, Degraded, "one operator"},
+	{"the cohorts are too small for the churn", func(w *world) { w.ledger.Status.Churn = heavyChurn(48, 1e6) }, Degraded, "too small for this network's churn"},
 	{"a cohort is not listed", func(w *world) { w.ledger.Status.Cohorts = 2 }, Degraded, "not surveyed"},
 
 	{"five members are dead, and the ledger has not noticed", func(w *world) { w.killPeers(5) }, Damaged, "no holder within reach"},

@@ -20,7 +20,9 @@ func (s *State) fallBehind(id proof.Key, b *record.Behind) (change, error) {
 		return nil, ErrStale
 	}
 	return func() {
-		p.behindNumber, p.behind = b.Number, b.Seats
+		s.count(p, -1)
+		p.behindNumber, p.behind, p.copying = b.Number, b.Seats, min(len(b.Seats), len(p.seats))
+		s.count(p, +1)
 		if len(p.behind) > 0 && p.seatable() && p.load > 2*s.fairLoad(p) { // it is not going to catch up
 			s.turns.set(p.ID, s.clock.now)
 		}

@@ -61,6 +61,9 @@ type State struct {
 	census [record.Evicted + 1]int
 	outage outage
 
+	churn   record.Churn
+	copying int // the sum of the live peers'
+
 	cohorts      map[proof.Prefix]*cohort
 	depth        uint8  // the length to which prefixes are being split or merged
 	resizeAt     uptime // when that will change by one; zero while it suits the number of peers
@@ -123,6 +126,7 @@ func (s *State) Begin(now proof.Time) {
 	elapsed := s.clock.advance(now, s.timing)
 	s.followWall(elapsed)
 	s.lapseConfirmations(elapsed)
+	s.watchChurn(elapsed)
 	s.rise()
 }
 

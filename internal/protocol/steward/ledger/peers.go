@@ -39,6 +39,7 @@ type peer struct {
 
 	behind       []proof.Prefix // where it says that it is still copying
 	behindNumber uint64         // of that list
+	copying      int            // the length of that list, but no more than the seats that it had then
 	bareSeats    int            // of its seats
 	begun        int            // seats that it has been set to copy in a row, each before it could report the last
 	begunAt      proof.Time     // the last of those
@@ -117,7 +118,7 @@ func (s *State) enrolNew(id proof.Key, b *record.Enrol, hash proof.Hash) (change
 func (p *peer) enrol(b *record.Enrol, hash proof.Hash) {
 	p.VotingKey, p.Store, p.Addrs, p.Capacity, p.Full = b.VotingKey, b.Store, b.Addrs, b.CapacityBytes, b.Full
 	p.Enrolment, p.Presence, p.Leaving, p.silentTo = hash, record.Live, false, 0
-	p.Departed, p.handing, p.behind, p.behindNumber = false, nil, nil, 0
+	p.Departed, p.handing, p.behind, p.behindNumber, p.copying = false, nil, nil, 0, 0
 }
 
 func (s *State) leave(id proof.Key, b *record.Leave) (change, error) {

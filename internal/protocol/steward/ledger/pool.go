@@ -32,6 +32,9 @@ func (s *State) count(p *peer, sign int) {
 	if !p.Leaving {
 		s.census[p.Presence] += sign
 	}
+	if p.live() {
+		s.copying += sign * p.copying
+	}
 	if p.seatable() {
 		s.pool.peers += sign
 		s.pool.weight += int64(sign) * p.weight
@@ -105,6 +108,7 @@ func (im *image) codeShares(c *codec.Coder) {
 	for _, p := range im.roll {
 		codec.Uint(c, &p.behindNumber)
 		codec.List(c, &p.behind, record.MaxReady)
+		codec.Uint(c, &p.copying)
 		codec.Uint(c, &p.begun)
 		codec.Uint(c, &p.begunAt)
 	}

@@ -150,7 +150,7 @@ func (s *State) Status() record.Status {
 		Epoch: s.history.epochs, Time: s.wall(), Peers: peers, Outage: s.outage.phase != normal,
 		Cohorts: len(s.cohorts), Unready: len(s.unready), Incomplete: len(s.incomplete), Concentrated: s.concentrated, Filed: s.cases.count() + len(s.spills),
 		Collections: len(s.registry.byOwner), Registry: s.registry.version(), Reports: s.reports.counts,
-		Acknowledged: s.reports.acknowledged, Accepted: s.reports.accepted,
+		Acknowledged: s.reports.acknowledged, Accepted: s.reports.accepted, Churn: s.churn,
 	}
 }
 

@@ -204,6 +204,7 @@ func (im *image) codeLevel7(c *codec.Coder) {
 		cl.Guard.Code(c)
 	}
 	im.codeShares(c)
+	im.churn.Code(c)
 	im.invitations.clock.Code(c)
 }
 

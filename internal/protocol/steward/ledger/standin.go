@@ -189,6 +189,7 @@ func (s *State) fillSeat(c *cohort, st *seat, came proof.Time) {
 		line = slices.DeleteFunc(line, func(h holder) bool { return h == longestGone })
 	}
 	st.line = append(line, holder{id: st.ID, came: came, until: st.until})
+	s.noteVacancy(proof.Duration(StandInAfter(s.timing)) + between(st.since, s.clock.now))
 	st.since, c.vacancyAt = s.clock.now, s.clock.now // it only now begins to copy
 }
 
@@ -256,6 +257,7 @@ func (s *State) notePresence(p *peer, before record.Peer) {
 	if before.Store != p.Store {
 		for _, c := range p.seats {
 			c.seats[c.charter.Seat(p.ID)].empty(now)
+			s.noteVacancy(0)
 		}
 	}
 	// A new store has none of the bytes. And a peer that keeps leaving and returning must rest
