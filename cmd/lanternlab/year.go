@@ -24,7 +24,7 @@ type yearCommand struct {
 
 	StewardOutage time.Duration `help:"The stewards are down for so long, once in the year." placeholder:"24h"`
 	Dark          float64       `default:"30" help:"The percentage of peers with one ISP or in one region, which goes dark." placeholder:"PERCENT"`
-	DarkNamed     bool          `help:"Their invitations name one operator, so that the ledger can keep them apart."`
+	DarkNamed     bool          `help:"Their invitations name that region, so that the ledger can keep them apart."`
 
 	CohortSize   int `default:"16" help:"As in the genesis." placeholder:"N"`
 	Threshold    int `help:"As in the genesis. By default 10 of 16, and over two thirds of a smaller cohort." placeholder:"N"`

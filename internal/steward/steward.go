@@ -169,7 +169,7 @@ func Run(ctx context.Context, c Config) error {
 	c.Log.Info("steward started", "id", identity.Key().Short(), "addrs", node.Addrs(), "consensus", s.ConsensusListen)
 
 	var tasks sync.WaitGroup
-	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepEpochLog, s.keepMarks, s.keepWitness, s.keepClock, s.watchRoom, s.showCouncil, s.keepLodged} {
+	for _, task := range []func(){s.keepLedger, s.endorse, s.keepPulse, s.observe, s.reportSightings, s.foldStamps, s.nudgeSeated, s.runAudits, s.watchQuotas, s.keepEpochLog, s.keepMarks, s.keepWitness, s.keepClock, s.watchRoom, s.showCouncil, s.keepLodged} {
 		tasks.Go(task)
 	}
 	err = s.engine.Run(ctx)

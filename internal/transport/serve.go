@@ -220,6 +220,9 @@ func (s *session) receive(r *bufio.Reader, h header) error {
 		return nil
 	}
 	j.request, j.err = wire.Decode(body)
+	if heartbeat, ok := j.request.(*wire.Heartbeat); ok {
+		heartbeat.Addr = p2p.CallerIP(s.addr)
+	}
 	j.arrived = time.Now()
 	j.trusted = (s.class == wire.Write || rpc.Is[*wire.Offer](j.request)) && s.credit.Window(s.from) > 0
 	room := j.room()

@@ -60,8 +60,11 @@ func (n *Node) answerDatagram(c *datagram.Call) {
 		c.Challenge()
 		return
 	}
-	if vouch, ok := request.(*wire.Vouch); ok {
-		vouch.Addr = c.Addr().Addr()
+	switch m := request.(type) {
+	case *wire.Vouch:
+		m.Addr = c.Addr().Addr()
+	case *wire.Heartbeat:
+		m.Addr = c.Addr().Addr()
 	}
 	n.in[class].Add(uint64(headerBytes + len(c.Request)))
 	j := &job{from: c.From, account: account, class: class, request: request, err: err, length: len(c.Request), arrived: c.Arrived}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"net/netip"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
@@ -33,6 +34,8 @@ type Heartbeat struct {
 	Runs       Program         // a sender that is too old for the network is told the level, and counts as silent
 
 	After *proof.Prefix // asks for the seats after this one, when the last reply was full
+
+	Addr netip.Addr // is not sent: the receiver's transport sets it, to an address that the sender has proved
 }
 
 func (m *Heartbeat) Code(c *codec.Coder) {

@@ -136,6 +136,9 @@ type invitePeerCommand struct {
 	// cohorts. It is off because only the inviter can say who runs a peer. Give it whenever several peers are one party's. See
 	// journal/seating.md.
 	Operator string `placeholder:"NAME" help:"Who runs the peers. One operator's peers are kept out of the same cohort."`
+	// Region holds one region to f seats of a cohort. It is off because only the inviter can say where a peer is. Give it once
+	// a network has peers in four regions or more, or six for cohorts of 16. journal/spreading.md has what it gains.
+	Region   string `placeholder:"NAME" help:"Where the peers are, or whatever else could cut them all off at once. One region gets no more seats of a cohort than that can lose."`
 	Capacity size   `placeholder:"SIZE" help:"The disk that you vouch for in each peer, such as 100GB. A peer gets seats for that, or for its --max-disk if that is less. By default, 32GiB."`
 	offerFlags
 }
@@ -144,7 +147,10 @@ func (cmd *invitePeerCommand) Run(ctx context.Context, g *globals) error {
 	if len(cmd.Operator) > record.MaxOperatorBytes {
 		return badInput("--operator is over %d bytes", record.MaxOperatorBytes)
 	}
-	return cmd.invite(ctx, g, record.Offer{For: record.ForPeers, Operator: cmd.Operator, CapacityBytes: int64(cmd.Capacity)})
+	if len(cmd.Region) > record.MaxRegionBytes {
+		return badInput("--region is over %d bytes", record.MaxRegionBytes)
+	}
+	return cmd.invite(ctx, g, record.Offer{For: record.ForPeers, Operator: cmd.Operator, Region: cmd.Region, CapacityBytes: int64(cmd.Capacity)})
 }
 
 type inviteCollectionCommand struct {

@@ -72,6 +72,7 @@ type shownInvitation struct {
 	Inviter  proof.Key  `json:"inviter,omitzero"`
 	For      string     `json:"for,omitempty"`
 	Operator string     `json:"operator,omitempty"`
+	Region   string     `json:"region,omitempty"`
 	Used     int        `json:"used"`
 	Uses     int        `json:"uses,omitempty"`
 	Expires  time.Time  `json:"expires,omitzero"`
@@ -88,7 +89,7 @@ func showInvitation(status record.InvitationStatus, inviters []proof.Key) shownI
 		return shown
 	}
 	shown.Inviter, shown.For, shown.Operator, shown.Uses = in.Inviter, in.For.String(), in.Operator, in.Uses
-	if in.Expires != 0 {
+	if shown.Region = in.Region; in.Expires != 0 {
 		shown.Expires = in.Expires.Std().UTC()
 	}
 	switch {

@@ -46,8 +46,8 @@ func (c *Clerk) post(tx record.Checked, err error) {
 }
 
 // Enrol has a peer join, on an invitation of its own that vouches for its disk. Its id is its voting key too.
-func (c *Clerk) Enrol(peer proof.Secret, disk int64, operator string) {
-	offer := record.Offer{For: record.ForPeers, Uses: 1, CapacityBytes: disk, Operator: operator}
+func (c *Clerk) Enrol(peer proof.Secret, disk int64, region string) {
+	offer := record.Offer{For: record.ForPeers, Uses: 1, CapacityBytes: disk, Region: region}
 	token := record.Invite(c.keys.Genesis.Network, c.keys.Inviter, peer, offer)
 	c.Send(peer, &record.Enrol{Admission: token.Admit(peer.Key()), Epoch: c.Status().Epoch, VotingKey: peer.Key(), CapacityBytes: disk})
 }

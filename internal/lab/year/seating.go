@@ -109,11 +109,11 @@ func (s *seating) join() {
 	}
 	p.id = p.identity.Key()
 	s.byID[p.id], s.present = p, append(s.present, p)
-	operator := ""
+	region := ""
 	if p.dark && s.DarkNamed {
-		operator = "one ISP"
+		region = "dark"
 	}
-	s.ledger.Enrol(p.identity, s.Disk, operator)
+	s.ledger.Enrol(p.identity, s.Disk, region)
 }
 
 func (s *seating) departed(p *peer) {

@@ -56,7 +56,7 @@ type Plan struct {
 	Disk     int64         // each peer's, which bounds its spare copies
 
 	Dark      float64       // the share of peers with one ISP, which is cut off once
-	DarkNamed bool          // their invitations name it as their operator
+	DarkNamed bool          // their invitations name it as their region
 	Outage    time.Duration // for which the stewards are down, once
 
 	Sample int           // about how many peers to simulate

@@ -12,8 +12,8 @@ import (
 // ErrInvitation reports an invitation that is missing, damaged, foreign, cancelled, expired or used up.
 var ErrInvitation = errors.New("no valid invitation")
 
-// MaxOperatorBytes bounds an operator's name.
-const MaxOperatorBytes = 64
+// These bound the names of an operator and of a region.
+const MaxOperatorBytes, MaxRegionBytes = 64, 32
 
 // A Purpose is what an invitation admits.
 type Purpose uint8
@@ -40,16 +40,31 @@ type Offer struct {
 
 	// CapacityBytes is the most disk that each peer is believed to have, whatever it claims; zero for the default.
 	CapacityBytes int64
+	// Region is where the peers are; those without one count as far apart. It needs level 7.
+	Region string
 }
 
+// withRegion is added to the purpose of an offer that has one. Any other is coded, and so hashed, as before there were regions.
+const withRegion Purpose = 1 << 6
+
 func (o *Offer) Code(c *codec.Coder) {
-	codec.Uint(c, &o.For)
+	form := o.For
+	if o.Region != "" {
+		form |= withRegion
+	}
+	if codec.Uint(c, &form); c.Decoding() {
+		o.For, o.Region = form&^withRegion, ""
+	}
 	c.Require(o.For == ForPeers || o.For == ForCollections, "unknown purpose")
 	codec.Uint(c, &o.Uses)
 	codec.Uint(c, &o.Expires)
 	c.String(&o.Operator, MaxOperatorBytes)
 	codec.Uint(c, &o.QuotaBytes)
 	codec.Uint(c, &o.CapacityBytes)
+	if form&withRegion != 0 {
+		c.String(&o.Region, MaxRegionBytes)
+		c.Require(o.Region != "" && o.For == ForPeers, "a region that is empty, or not for peers")
+	}
 }
 
 // An Invitation is an offer to whoever holds the secret of Bearer.

@@ -151,7 +151,7 @@ type Status struct {
 	Cohorts    int
 	Unready    int // cohorts in handover
 	Incomplete int // cohorts that are still looking for missing terms
-	// Concentrated counts the cohorts in which one operator has more than f seats.
+	// Concentrated counts the cohorts in which one operator, range of addresses or region has more than f seats.
 	Concentrated int
 	Filed        int // findings that it keeps
 	Collections  int

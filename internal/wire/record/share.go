@@ -18,6 +18,10 @@ type PeerShare struct {
 	VouchedBytes  int64   // by its invitation
 	Seats, Behind int     // all of them, and those that it says it is still copying
 	Held, Due     Breadth // what its seats cover, and what they should by its capacity
+
+	// These, with its operator, bear on which seats it gets.
+	Region string
+	Range  AddrRange
 }
 
 func (s *PeerShare) Code(c *codec.Coder) {
@@ -26,6 +30,8 @@ func (s *PeerShare) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Behind)
 	codec.Uint(c, &s.Held)
 	codec.Uint(c, &s.Due)
+	c.String(&s.Region, MaxRegionBytes)
+	codec.Uint(c, &s.Range)
 }
 
 // CountedCapacity is what p's inviter has vouched for, or less if p says that it has less.

@@ -71,6 +71,7 @@ var bodies = map[Kind]func() Body{
 	KindAmend:       func() Body { return new(Amend) },
 	KindRecover:     func() Body { return new(Recover) },
 	KindBehind:      func() Body { return new(Behind) },
+	KindSightings:   func() Body { return new(Sightings) },
 	KindLossesEnded: func() Body { return new(LossesEnded) },
 }
 

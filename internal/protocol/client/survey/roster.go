@@ -43,6 +43,9 @@ type Volunteer struct {
 	Copying   int     `json:"seats_copying"`
 	Share     float64 `json:"share"`      // of all blocks, that its seats cover
 	FairShare float64 `json:"fair_share"` // that they should
+
+	Region string `json:"region"`        // as its invitation says
+	Range  string `json:"address_range"` // from which the stewards hear it; empty if that is not public
 }
 
 // Well reports whether there is nothing to say about v.
@@ -119,6 +122,8 @@ func volunteer(given []wire.ListedPeer, faults int) Volunteer {
 		Seats:         middleOf(given, func(p wire.ListedPeer) int { return p.Share.Seats }),
 		Copying:       middleOf(given, func(p wire.ListedPeer) int { return p.Share.Behind }),
 		Share:         middleOf(given, func(p wire.ListedPeer) float64 { return p.Share.Held.Fraction() }),
+		Region:        middleOf(given, func(p wire.ListedPeer) string { return p.Share.Region }),
+		Range:         middleOf(given, func(p wire.ListedPeer) record.AddrRange { return p.Share.Range }).String(),
 		FairShare:     middleOf(given, func(p wire.ListedPeer) float64 { return p.Share.Due.Fraction() }),
 	}
 	switch leaving := middleOf(given, func(p wire.ListedPeer) int { return count(p.Leaving) }) > 0; {

@@ -35,7 +35,7 @@ type Status struct {
 	InHandover   int `json:"cohorts_in_handover"`
 	Incomplete   int `json:"cohorts_incomplete"`
 	WrittenOff   int `json:"write_offs"`           // that the stewards have not acknowledged
-	Concentrated int `json:"cohorts_concentrated"` // one operator has more than f seats
+	Concentrated int `json:"cohorts_concentrated"` // one operator, range of addresses or region has more than f seats
 	Unlisted     int `json:"cohorts_unlisted"`     // the survey did not learn who sits in them
 
 	Revisions uint64 `json:"revisions"`

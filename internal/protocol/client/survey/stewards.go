@@ -314,7 +314,7 @@ const maxGoneNamed = 256
 func weighPeers(page *wire.Peers) (bytes int) {
 	const peerBytes, itemBytes = 256, 16
 	for _, p := range page.Peers {
-		bytes += peerBytes + len(p.Operator) + itemBytes*(len(p.Seats)+len(p.Addrs))
+		bytes += peerBytes + len(p.Operator) + len(p.Share.Region) + itemBytes*(len(p.Seats)+len(p.Addrs))
 		for _, addr := range p.Addrs {
 			bytes += len(addr)
 		}

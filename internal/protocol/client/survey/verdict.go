@@ -87,7 +87,7 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	r.when(s.Ledger && s.Cohorts == 0, "No cohort is seated, so nothing can be saved until %d peers have joined.", g.FoundingPeers)
 	r.count(unwritable, "cohort cannot", "cohorts cannot", fmt.Sprintf("save writes: fewer than %d members answer, have an open term and have room on disk.", g.Threshold))
 	r.when(s.Unsaved, "The last write from this machine was not saved.")
-	r.count(s.Concentrated, "cohort has", "cohorts have", fmt.Sprintf("more than %d seats with one operator, who could stop writes or pass off an old revision as the newest.", g.Faults()))
+	r.count(s.Concentrated, "cohort has", "cohorts have", fmt.Sprintf("more than %d seats with one operator, range of addresses or region. Those may fail together and stop writes, and an operator could pass off an old revision as the newest. Invite peers from elsewhere.", g.Faults()))
 	if c := s.Churn; c != nil {
 		r.when(c.Conclusive && c.Loss >= 1, "Cohorts of %d are too small for this network's churn: %.2g%% of the seats fall vacant in an hour, which is expected to lose %.0f revisions a year. "+
 			"Find steadier volunteers or faster lines, or move to a network that is founded with larger cohorts.", g.CohortSize, 100*c.Rate, c.Loss)

@@ -74,10 +74,12 @@ type move struct {
 
 func (m move) from() *peer { return m.seats[m.i].peer }
 
-// gain returns by how much m lessens the clashes between operators.
-func (m move) gain() int { return clashes(m.seats, m.i, m.from()) - clashes(m.seats, m.i, m.to) }
+// gain returns by how much m lessens the crowding of its cohort.
+func (s *State) gain(m move) int {
+	return s.crowding(m.seats, m.i, m.from()) - s.crowding(m.seats, m.i, m.to)
+}
 
-// helps reports whether m relieves a full peer, or evens out loads at no cost in clashes.
+// helps reports whether m relieves a full peer, or evens out loads at no cost in crowding.
 func (s *State) helps(m move) bool {
 	if m.to.Full || m.from().Full {
 		return !m.to.Full
@@ -88,7 +90,7 @@ func (s *State) helps(m move) bool {
 	if !evens && s.Level() >= record.Level7 && compareLoad(from, 0, m.to, +size) > 0 {
 		evens = m.to.load == 0 && len(from.seats) > 1 || s.glutted(from)
 	}
-	return evens && !m.seats[m.i].bare && !s.cramped(m.to) && m.gain() >= 0
+	return evens && !m.seats[m.i].bare && !s.cramped(m.to) && s.gain(m) >= 0
 }
 
 // settled reports whether c can change a member for no pressing reason.
@@ -122,9 +124,9 @@ func (m move) uncopied() int {
 	return 0
 }
 
-// compare puts m before o if it is more urgent, or else does more to keep operators apart, or else to even out loads.
-func (m move) compare(o move) int {
-	return -cmp.Or(m.urgency()-o.urgency(), m.gain()-o.gain(), compareLoad(m.from(), 0, o.from(), 0), m.uncopied()-o.uncopied(), compareLoad(o.to, 0, m.to, 0))
+// compareMoves puts m before o if it is more urgent, or else does more against crowding, or else to even out loads.
+func (s *State) compareMoves(m, o move) int {
+	return -cmp.Or(m.urgency()-o.urgency(), s.gain(m)-s.gain(o), compareLoad(m.from(), 0, o.from(), 0), m.uncopied()-o.uncopied(), compareLoad(o.to, 0, m.to, 0))
 }
 
 func (s *State) carryOut(m move) {
@@ -159,7 +161,7 @@ func (s *State) takeTurn(p *peer) (work int) {
 	default:
 		return 0
 	}
-	slices.SortStableFunc(moves, move.compare)
+	slices.SortStableFunc(moves, s.compareMoves)
 	looked, made, most := len(cohorts), 0, s.movesPerTurn(p)
 	for _, m := range moves {
 		if made == most || !needs(p) {
@@ -218,7 +220,7 @@ func (s *State) findSeats(p *peer, cohorts []*cohort) (moves []move, retry bool)
 			case !s.helps(m):
 			case !s.keepsUp(m):
 				retry = true
-			case best.cohort == nil || m.compare(best) < 0:
+			case best.cohort == nil || s.compareMoves(m, best) < 0:
 				best = m
 			}
 		}

@@ -288,17 +288,7 @@ func (s *State) tally(c *cohort, sign int) {
 	if delete(s.incomplete, c.prefix()); c.charter.Incomplete() && sign > 0 {
 		s.incomplete[c.prefix()] = c
 	}
-	if mostOfOneOperator(c.seats) > max(s.genesis.Faults(), 1) {
-		s.concentrated += sign
-	}
-}
-
-// mostOfOneOperator returns the most seats that any one operator has.
-func mostOfOneOperator(seats []seat) (most int) {
-	for i, st := range seats {
-		most = max(most, 1+clashes(seats, i, st.peer))
-	}
-	return most
+	s.countConcentrated(c, sign)
 }
 
 // place returns where c belongs among p's seats.

@@ -150,5 +150,6 @@ func (s *State) handOverCouncil() {
 			}
 		}
 		s.listen(p, silentTo)
+		p.sighted, p.sightings = 0, nil
 	}
 }

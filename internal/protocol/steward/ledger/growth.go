@@ -192,6 +192,9 @@ func (r *review) converge() {
 	if partner == nil || !r.calm(r.cohort) || !r.calm(partner) {
 		return
 	}
+	if r.Level() >= record.Level7 { // a replacement that waits for its turn has not happened
+		r.seats = r.cohort.seats
+	}
 	out := slices.IndexFunc(r.seats, func(st seat) bool { return !holds(partner.seats, st.peer) })
 	in := slices.IndexFunc(partner.seats, func(st seat) bool { return !holds(r.seats, st.peer) && st.seatable() && !st.Full })
 	switch {

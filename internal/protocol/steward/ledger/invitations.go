@@ -47,6 +47,9 @@ func (s *State) admit(a *record.Admission) (change, error) {
 		return nil, fmt.Errorf("%w: none was given", record.ErrInvitation)
 	}
 	in := a.Invitation
+	if err := s.require(record.Level7); err != nil && in.Region != "" {
+		return nil, fmt.Errorf("the invitation names a region, and %w", err)
+	}
 	status := s.invitations.get(in.Hash(s.genesis.Network))
 	status.Invitation = &in
 	switch {

@@ -69,7 +69,7 @@ type State struct {
 	resizeAt     uptime // when that will change by one; zero while it suits the number of peers
 	unready      map[proof.Prefix]*cohort
 	incomplete   map[proof.Prefix]*cohort
-	concentrated int // cohorts in which one operator has more than f seats
+	concentrated int // cohorts in which over f members share something; see spread.go
 	queues       [needs]queue
 
 	horizons horizon.Table
@@ -249,6 +249,8 @@ func (s *State) prepareSteward(seat int, body record.Body) (change, error) {
 	switch body := body.(type) {
 	case *record.Observe:
 		return func() { s.observe(seat, body) }, nil
+	case *record.Sightings:
+		return func() { s.sight(seat, body) }, nil
 	case *record.Clock:
 		return func() { s.showClock(seat, body) }, nil
 	case *record.Stamps:

@@ -44,6 +44,7 @@ type peer struct {
 	begun        int            // seats that it has been set to copy in a row, each before it could report the last
 	begunAt      proof.Time     // the last of those
 
+	location
 	away        absences
 	vacated     []proof.Prefix // where it may have a place in a seat's line, or a term to hand over
 	forfeitedAt proof.Time     // it has no claim to seats that it had left by then
@@ -105,7 +106,7 @@ func (s *State) enrolNew(id proof.Key, b *record.Enrol, hash proof.Hash) (change
 		s.makeRoom()
 		in := &b.Admission.Invitation
 		p := &peer{sponsor: s.sponsorOf(in), granted: cmp.Or(in.CapacityBytes, defaultCapacity), round: s.beacon.unforeseen()}
-		p.ID, p.Operator = id, in.Operator
+		p.ID, p.Operator, p.region = id, in.Operator, in.Region
 		p.absolved = s.history.epochs // it may be a pardoned peer that the ledger had forgotten
 		p.Leaving = true              // so that update finds it counted nowhere
 		s.peers[id], s.roll = p, append(s.roll, p)
@@ -119,6 +120,7 @@ func (p *peer) enrol(b *record.Enrol, hash proof.Hash) {
 	p.VotingKey, p.Store, p.Addrs, p.Capacity, p.Full = b.VotingKey, b.Store, b.Addrs, b.CapacityBytes, b.Full
 	p.Enrolment, p.Presence, p.Leaving, p.silentTo = hash, record.Live, false, 0
 	p.Departed, p.handing, p.behind, p.behindNumber, p.copying = false, nil, nil, 0, 0
+	p.sighted, p.sightings = 0, nil
 }
 
 func (s *State) leave(id proof.Key, b *record.Leave) (change, error) {

@@ -18,7 +18,7 @@ import (
 	"lanternpost.org/lanternpost/proof/prooftest"
 )
 
-var seeds = flag.Uint64("seeds", 12, "how many runs of chaos to check")
+var seeds = flag.Uint64("seeds", 13, "how many runs of chaos to check")
 
 // stir does one random thing to the network.
 func (n *network) stir(dice *rand.Rand) {
@@ -58,6 +58,9 @@ func (n *network) stir(dice *rand.Rand) {
 		n.elect(3, append(slices.Clone(n.stewards[1:]), prooftest.Secret("steward after %d", n.serial))...)
 	case roll == 39:
 		n.move(record.Pardon+record.Action(dice.IntN(2)), p.id, n.stewards[dice.IntN(3):]...)
+	}
+	if len(n.nodes)%3 == 0 && n.Level() >= record.Level7 { // the stewards now and then see it somewhere
+		n.sightAt(n.stewards, isp(p.id[0]%3), p)
 	}
 	n.run(time.Duration(dice.Int64N(int64(6 * time.Second))))
 }
@@ -195,7 +198,7 @@ func (a *auditor) auditState() {
 		a.t.Fatal("the cohorts do not cover the ids")
 	}
 	snapshot := a.Snapshot()
-	if !bytes.Equal(snapshot, a.twin.Snapshot()) {
+	if !bytes.Equal(snapshot, a.twin.Snapshot()) || a.twin.Status() != a.Status() {
 		a.t.Fatal("a restored ledger has another snapshot")
 	}
 	var err error

@@ -166,7 +166,7 @@ func (s *State) Share(id proof.Key) (share record.PeerShare) {
 	if p == nil {
 		return share
 	}
-	share = record.PeerShare{VouchedBytes: p.granted, Seats: len(p.seats), Behind: len(p.behind), Held: record.Breadth(p.load)}
+	share = record.PeerShare{VouchedBytes: p.granted, Seats: len(p.seats), Behind: len(p.behind), Held: record.Breadth(p.load), Region: p.region, Range: p.addrRange}
 	if p.seatable() {
 		share.Due = record.Breadth(s.fairLoad(p))
 	}

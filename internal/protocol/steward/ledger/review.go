@@ -67,7 +67,7 @@ func (s *State) review(c *cohort) {
 		s.supersede(c, s.successor(c, low, c.seats), s.successor(c, high, r.seats))
 		return
 	}
-	if !(replaced || stalled || healed || writtenOff || r.rotate() || r.rekeyed() || r.stranded() || r.halfSpent() || r.outdated()) {
+	if !(replaced || stalled || healed || writtenOff || r.rotate() || r.spread() || r.rekeyed() || r.stranded() || r.halfSpent() || r.outdated()) {
 		r.converge()
 		return
 	}
@@ -349,7 +349,7 @@ func (r *review) rotate() bool {
 			continue
 		}
 		p := r.heir(r.prefix(), r.seats, i)
-		if p != nil && (st.Leaving || !r.cramped(p) && !r.staysOn(r.prefix(), st.peer) && clashes(r.seats, i, p) <= clashes(r.seats, i, st.peer)) {
+		if p != nil && (st.Leaving || !r.cramped(p) && !r.staysOn(r.prefix(), st.peer) && r.crowding(r.seats, i, p) <= r.crowding(r.seats, i, st.peer)) {
 			r.seats[i] = r.pass(r.prefix(), st, p)
 			return true
 		}

@@ -60,16 +60,14 @@ func (s *State) cohortAt(at point) *cohort {
 }
 
 // clashes returns how many members share p's operator, apart from the one in the i'th seat.
-func clashes(seats []seat, i int, p *peer) (n int) {
-	for j, st := range seats {
-		if j != i && st.peer != nil && p.Operator != "" && st.Operator == p.Operator {
-			n++
-		}
-	}
-	return n
+func clashes(seats []seat, i int, p *peer) int { return companyOf(seats, i, p).operator }
+
+// overloaded reports whether p has too much already to be given a seat for the sake of keeping others apart.
+func (s *State) overloaded(p *peer) bool {
+	return p.load > 2*s.fairLoad(p) || s.cramped(p) || s.brimming(p)
 }
 
-// heir chooses a peer for the i'th seat: a candidate of another operator that still has the
+// heir chooses a peer for the i'th seat: of the candidates that crowd it least, one that still has the
 // cohort's bytes, or else has least to copy, or else is least loaded. It returns nil only if every peer of the pool is a member already.
 func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
 	size, bestFlaws, bestBacklog := breadth(prefix.Len), 0, 0
@@ -77,13 +75,12 @@ func (s *State) heir(prefix proof.Prefix, seats []seat, i int) (best *peer) {
 		if holds(seats, p) {
 			continue
 		}
-		// Keeping operators apart is not worth over twice a peer's share.
-		flaws := clashes(seats, i, p)
-		if p.load > 2*s.fairLoad(p) || s.cramped(p) || s.brimming(p) {
-			flaws = proof.MaxSigners
+		flaws := s.crowding(seats, i, p)
+		if s.overloaded(p) {
+			flaws = worstCrowding
 		}
 		if p.Full {
-			flaws = proof.MaxSigners + 1
+			flaws = worstCrowding + 1
 		}
 		if flaws *= 2; !s.keepsCopies(seats, p) {
 			flaws++

@@ -205,6 +205,9 @@ func (im *image) codeLevel7(c *codec.Coder) {
 	}
 	im.codeShares(c)
 	im.churn.Code(c)
+	for _, p := range im.roll {
+		p.location.Code(c)
+	}
 	im.invitations.clock.Code(c)
 }
 

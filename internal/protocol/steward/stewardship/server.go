@@ -50,6 +50,7 @@ type Server struct {
 	liveness  liveness
 	leases    *leaseBook
 	lastCount lastCount
+	sightings sightings
 }
 
 // New returns a server that has heard from nobody, and takes any lease to have been granted just now.
@@ -115,6 +116,7 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 			return
 		}
 		s.liveness.hear(from, sign{now, m.Runs})
+		s.sight(l, from, m.Addr)
 		reply.Peer, reply.Needed, reply.Worth = &peer, l.Needs(from), l.Worth(from)
 		// No charter names any other store, and its mark would take the place of the one that shows a backup.
 		if reply.Reached = m.Mark; m.Store == peer.Store {
