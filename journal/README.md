@@ -12,7 +12,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | proofs | [their format](proof-format.md), [signatures](signatures.md), [believing signers who have left](anchoring.md), [outlasting the stewards](bridges.md), [the size of a cohort](cohort-size.md) |
 | reads and writes | [floors](floors.md), [settling a read](settling.md), [confirming through a handover and beside a liar](confirming.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [freeing their space](freeing-space.md), [retention and recovery keys](retention.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [bags](bags.md), [what a restore may replace](restoring.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [export and import](export.md), [keepers](keepers.md), [freezing](freezing.md), [the gateway](gateway.md), [one that faces the public](public-gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [packages and invitations](packaging.md), [what it forgets](forgetting.md) |
-| membership | [seating](seating.md), [seats by capacity](capacity.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
+| membership | [seating](seating.md), [seats by capacity](capacity.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [filling vacancies](vacancies.md), [spreading over regions](spreading.md), [measuring churn](measuring-churn.md), [recovering within 30 s](recovery.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [spare copies](spare-copies.md), [disks that fail](disk-health.md), [starting anew](starting-anew.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [its derived keys](derived-keys.md), [a peer with 20 TB](large-peer.md), [restored backups](backups.md) |
 | the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [gathering a block](gather.md), [waiting for heads](late-heads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [whole copies](whole-copies.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
 | load | [at a server](load.md), [a node's line, and loss](one-line.md), [at a caller](calling-load.md), [reads against writes](reads-first.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [proxies for the busiest](proxies.md), [reading one piece](cold-pieces.md), [where the time goes](where-the-time-goes.md), [when all are late at once](late-crowds.md), [what grew with the network](scale.md), [earlier runs on many machines](earlier-scale.md), [a steward of 100,000 peers](heartbeats.md) |

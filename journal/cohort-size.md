@@ -1,6 +1,6 @@
 # 3 of 4, 5 of 7 or 7 of 10
 
-**What ships.** By default a cohort has seven members, of which five must sign and two may be bad. A network can choose other numbers in its genesis.
+**What ships.** By default a cohort has seven members, of which five must sign and two may be bad. A network can choose other numbers in its genesis, and one with heavy churn should choose [10 of 16](#at-5-of-departures-an-hour).
 
 ## The problem
 
@@ -40,3 +40,21 @@ We kept 5 of 7. 3 of 4 saves 31% of the CPU and 43% of the disk, but two liars a
 have too many. That is a loss of safety, which nothing repairs. 7 of 10 costs 29% more CPU and 43% more disk and traffic among the members, and by the calculation
 only halves the stalls, which end by themselves with the next charter.
 A network that expects more liars, and writes little, should choose 7 of 10 in its genesis.
+
+## At 5% of departures an hour
+
+These are **simulated**, one run each, by `lanternlab year --peers 312 --hours 20 --cohort-size N`, with [today's rules for vacancies](vacancies.md) and seats of 2.3 GB. The last column is calculated.
+
+| | f | blocks lost in a year: 1% liars; 10% | gaps, if 1% ignore handovers | whole in an hour | Mbit/s | GB a peer | cohorts over f: 1% liars; 10% |
+|---|---|---|---|---|---|---|---|
+| the target | | under 1 | under 10 | 99% | | | |
+| 5 of 7 | 2 | 24; 1,040,000 | 324,000 | 100% | 2.7 | 26 | 0.003%; 2.6% |
+| 7 of 10 | 3 | 0.0002; 1,900 | 27,000 | 100% | 3.8 | 38 | 0.0002%; 1.3% |
+| 9 of 13 | 4 | nearly 0; 3.0 | 2,100 | 100% | 5.0 | 49 | nearly 0; 0.6% |
+| 11 of 16 | 5 | nearly 0; 0.004 | 166 | 100% | 6.1 | 60 | nearly 0; 0.3% |
+| **10 of 16** | 3 | nearly 0; 0.005 | 2.9 | 99.99% | 6.1 | 60 | 0.002%; 6.8% |
+
+Loss goes by n, and gaps by n − t, since a gap opens when fewer than t members hand over. Under ten gaps takes six members to spare. With at most 16, that leaves a threshold of 10, whose quorums overlap in only four.
+So 10 of 16 meets the targets at a price in freshness: it is a little safer than 5 of 7 against 1% of liars who collude, and less safe against 10%. A network that fears those more than gaps should take 11 of 16.
+
+**Not built.** Signers that hold no bytes would save most of the disk, but t acknowledgements would no longer be t copies. And a running network cannot change its size, since both verifiers take it from the genesis.

@@ -1,7 +1,7 @@
 # A year of churn
 
 **What ships.** `lanternlab year` drives the shipped ledger with a sixteenth of the target network, whose peers are modelled. It times how long cohorts spend with each number of holders, reaches the rare numbers by importance sampling, and calculates the chance that the last holders are liars.
-The code is [`internal/lab/year`](../internal/lab/year/year.go), and [scale.md](../docs/scale.md#a-year-of-churn-simulated) has the figures. Nothing was tuned, and every target is missed.
+The code is [`internal/lab/year`](../internal/lab/year/year.go), and [scale.md](../docs/scale.md#a-year-of-churn-simulated) has the figures. When it was built, every target was missed. The figures here are of that ledger (`33e36b3b`); [vacancies](vacancies.md) and [the size of a cohort](cohort-size.md#at-5-of-departures-an-hour) have what came of them.
 
 ## The problem
 

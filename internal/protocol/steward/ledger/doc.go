@@ -34,7 +34,8 @@ package ledger
 // # Earlier levels
 //
 // Below level 7 every peer has 16 points, capacity counts up to 128 GiB, every tenure ends, and the number of cohorts
-// at most doubles or halves in a week. Collections have no guards.
+// at most doubles or halves in a week. Collections have no guards. A silent member keeps its seats for the whole Silence,
+// a vacancy goes to the least loaded whatever it is copying, and the ledger knows no regions, addresses or churn.
 //
 // At level 4 charters have no horizon: a proof is anchored until its charter expires, and for good with a stamp from
 // before then. All such charters are replaced when the level is raised.

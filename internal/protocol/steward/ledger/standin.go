@@ -47,11 +47,11 @@ func (st *seat) empty(now proof.Time) {
 	}
 }
 
-// StandInAfter returns for how long a silent member keeps its seats from level 7. That is a fifteenth of the Silence, which
-// is 40 s in the public timing, unless that is under two leases: a restart or a few lost heartbeats should not cost two terms.
+// StandInAfter returns for how long a silent member keeps its seats from level 7. That is a fifteenth of the Silence, which is 40 s
+// in the public timing, and at least two leases, so that a restart or a few lost heartbeats cost no terms. A short Silence has no such stage.
 // The member is expected back for the rest of the Silence, so its stand-ins fetch nothing unless [State.fill] needs them to.
 func StandInAfter(t *proof.Timing) time.Duration {
-	if early := t.Silence / 15; early/2 >= t.Lease {
+	if early := max(t.Silence/15, 2*t.Lease); t.Silence.Std() >= 2*time.Minute && early <= t.Silence/3 {
 		return early.Std()
 	}
 	return t.Silence.Std()
