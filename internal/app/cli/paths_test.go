@@ -24,7 +24,7 @@ func TestTwoSpellingsAreTwoFilesOnlyIfBothAreListed(t *testing.T) {
 
 // notPaths are the names of the arguments whose text is no local path. An invitation may be a file's name, which is only read.
 var notPaths = strings.Fields(`alive allow-host announce cohort consensus exclude gateway grant ignore invitation listen metrics name note notify
-	operator path pattern prefix remove seed shell steward timing title words`)
+	operator path pattern prefix region remove seed shell steward timing title words`)
 
 func TestEveryArgumentThatIsAPathIsChecked(t *testing.T) {
 	_ = kong.Visit(newParser(new(grammar)).Model, func(node kong.Visitable, next kong.Next) error {
