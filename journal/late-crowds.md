@@ -40,3 +40,4 @@ The counts are **simulated** in the tests named, or **calculated**. The changes 
 One machine holds about 2,000 peers, and all four causes grow with the network. We rehearse with 4,000 first.
 
 We fix the rule beforehand. The run is void if over one machine in twenty is more than 70% busy during the load, counting what other tenants take, or if calls begin over 20 ms late at p99.
+Beside that we give one block the load that the busiest will have, 1,100 reads and 150 writes a second, since a tenth of the network cannot show whether it would sink the whole run.
