@@ -9,7 +9,7 @@ A read that is short of t asks a member once more if that could make up the numb
 
 ## The problem
 
-In `town`, 0.4 to 0.8% of reads outside cohorts with three dead were unconfirmed, where the aim is 0.2%. There were two causes.
+In `town`, too many reads outside cohorts with three dead were unconfirmed, where the aim is 0.2%. We knew of two causes.
 A member stopped vouching when it learned of the next charter, and began again only when it had taken over. And in a cohort with two dead, one liar could withhold the fifth word by claiming a revision that does not exist.
 
 ## Why a member may stay
@@ -88,3 +88,6 @@ Evidence comes only from the answer to the read's second query, and is forgotten
 | 2 | 7 | a cohort of 5 of 7 | 113,911 |
 
 The simulator's judge counts members who have stayed in every quorum that it tries, and fails a run in which any reply of an honest member would convict it.
+In its first 300 seeds, 874 of 2,772 fresh reads heard from a member that had stayed, and 17 from one that convicted itself. It finds a newcomer that vouches too soon within 10 seeds.
+
+We also broke the code in twelve ways, one condition at a time. The first tests missed six of those, and now miss none.

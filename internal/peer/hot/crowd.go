@@ -77,7 +77,7 @@ func (n *Node) visit(t target, f func(c *crowd, now time.Time)) {
 // Query answers q through member. If the block is warm the head names holders, and if it is crowded they take the place of the bytes.
 // If it is small and thronged, proxies take the place of the whole copy.
 func (n *Node) Query(from proof.Key, q *wire.Query, member func(wire.Message) wire.Message) wire.Message {
-	if !q.TakesCaches || n.Disabled {
+	if !q.TakesCaches || n.Disabled { // whether a read is fresh rests on its proof being left in; see [wire.Query]
 		return member(q)
 	}
 	if q.TakesProxies {

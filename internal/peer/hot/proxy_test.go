@@ -102,6 +102,9 @@ func TestOnlyManyReadersOfASmallBlockMakeAThrongAndOnlyForAWhile(t *testing.T) {
 		if head := ask(0, false); len(head.Advice.Proxies) > 0 || !head.Copy.HasBytes() {
 			t.Error("a reader that takes no proxies was not served")
 		}
+		if head := member.Query(proof.Key{}, &wire.Query{Block: w.ref().Block, WithProof: true}, w.member).(*wire.Head); head.Copy == nil {
+			t.Error("a reader that takes no caches got no proof, and would count the member as a liar")
+		}
 		if time.Sleep(2 * time.Second); len(ask(0, true).Advice.Proxies) > 0 {
 			t.Error("proxies are named after the throng has gone")
 		}

@@ -31,6 +31,14 @@ func (c *liveCohort) tell(t *testing.T, seats ...int) {
 	}
 }
 
+func (c *liveCohort) disown(t *testing.T, seats ...int) {
+	for _, seat := range seats {
+		if err := c.members[seat].Store.Disown(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 var everySeat = []int{0, 1, 2, 3, 4, 5, 6}
 
 func TestAReadIsFreshThroughAHandoverOnlyByMembersWhoHaveStayed(t *testing.T) {
@@ -54,6 +62,39 @@ func TestAReadIsFreshThroughAHandoverOnlyByMembersWhoHaveStayed(t *testing.T) {
 		"the prefix is another":     {next(func(ch *proof.Charter) { ch.Prefix, _ = ch.Prefix.Halves() }), false},
 		"the gap is another":        {next(func(ch *proof.Charter) { ch.Gap = proof.Gap{To: 1} }), false},
 		"the old leases have ended": {func(t *testing.T, c *liveCohort) { next(nil)(t, c); c.sleep(1000 * time.Hour) }, false},
+		"they were never ready since": {func(t *testing.T, c *liveCohort) {
+			c.nextTerm(nil)
+			next(nil)(t, c)
+			for _, m := range c.members {
+				m.Lease(c.Charter.Prefix, c.Charter.Term, 1000*time.Hour)
+			}
+			next(nil)(t, c)
+		}, false},
+		"they know of a split": {func(t *testing.T, c *liveCohort) {
+			next(nil)(t, c)
+			whole := c.Charter
+			next(func(ch *proof.Charter) { _, ch.Prefix = ch.Prefix.Halves() })(t, c)
+			c.Charter = whole
+		}, false},
+		"two have new stores before": {func(t *testing.T, c *liveCohort) {
+			c.disown(t, 1, 2)
+			next(func(ch *proof.Charter) {
+				ch.Members[1].Store, ch.Members[2].Store = c.members[1].Store.ID(), c.members[2].Store.ID()
+			})(t, c)
+		}, false},
+		"two have new stores after": {func(t *testing.T, c *liveCohort) { next(nil)(t, c); c.disown(t, 1, 2) }, false},
+		"two have lost the record": {func(t *testing.T, c *liveCohort) {
+			next(nil)(t, c)
+			for seat := 1; seat <= 2; seat++ {
+				s := c.members[seat].Store
+				entries, _ := s.Scan(proof.Prefix{}, proof.Ref{}, 1)
+				p, _ := s.Proof(entries[0].Ref)
+				c.disks[seat].Corrupt(p.Votes.Signatures[0][:])
+				if _, err := s.Proof(entries[0].Ref); err == nil {
+					t.Fatal("the proof is still there")
+				}
+			}
+		}, false},
 		"the members have stopped": {func(t *testing.T, c *liveCohort) {
 			next(nil)(t, c)
 			_, _ = c.members[1].Stop(), c.members[2].Stop()
@@ -148,12 +189,10 @@ func TestALiarThatIsCaughtCannotKeepAReadFromBeingFresh(t *testing.T) {
 			saved := c.save(t, "atlas", []byte("maps"))
 			test.happen(c)
 			for range 7 { // each asks others for the bytes
-				began := c.now
 				got, err := c.client().Read(c.link(), quorum.Read{Block: c.block("atlas")})
 				if err != nil || got.Ref() != saved.Ref() || got.Fresh != test.fresh || (got.Caveat().Err() == nil) != test.fresh {
 					t.Fatalf("read %v with %+v, %v; want %v, and fresh: %v", got.Revision(), got.Marks, err, saved.Revision(), test.fresh)
 				}
-				t.Log(c.now.Sub(began))
 				c.sleep(time.Second + time.Microsecond)
 			}
 		})
@@ -200,6 +239,10 @@ func TestAnHonestMemberThatCannotProveItsHeadIsNeverCountedAgainstIt(t *testing.
 					respond(wire.Fail(wire.ErrBusy))
 				}
 			}
+		},
+		"its index points at an older proof": func(_ *testing.T, c *liveCohort, ref proof.Ref) {
+			older := c.members[5].Handle(proof.Key{}, &wire.Query{Block: ref.Block, WithProof: true}).(*wire.Head).Copy.Proof
+			c.showProof(4, func(proof.Proof) *proof.Proof { return &older }, nil)
 		},
 		"it knows newer stewards":  spoil(func(p *proof.Proof) { p.Charter.Anchor.Epoch.Council++ }),
 		"its stamp is of no use":   spoil(func(p *proof.Proof) { p.Stamp = new(proof.Stamp) }),
