@@ -78,8 +78,8 @@ const BagReceipt = "lanternpost.receipt"
 // RestoreBag writes f as a BagIt bag. The payload is restored as by [Folder.Restore], and the tag files follow once that matches the proof.
 // It is [client.ErrBadInput] if dir has anything but a payload, or if f has what a bag cannot: a link, or a name that is not UTF-8.
 func (f *Folder) RestoreBag(ctx context.Context, dir string, o RestoreOptions) error {
-	if o.Path != "" {
-		return fmt.Errorf("%w: a bag has a whole folder, which its receipt covers, so give no path", client.ErrBadInput)
+	if o.Path != "" || f.IsBucket() {
+		return fmt.Errorf("%w: a bag has one whole folder or object, which its receipt covers, and no path or bucket", client.ErrBadInput)
 	}
 	there, err := os.ReadDir(dir)
 	if i := slices.IndexFunc(there, func(e fs.DirEntry) bool {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/wire/shelf"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -20,6 +21,7 @@ const namesAtOnce = 64
 // CheckOptions are the choices of [Archive.Check]. The zero value will do.
 type CheckOptions struct {
 	Revision proof.Revision // of the one name, in place of its newest
+	Prefix   string         // without a name, only those that begin with this; an object's is s3/BUCKET/KEY
 	// Quick takes each member's word that it has the bytes of the proof that it shows, so that no disk reads a copy. It is off because
 	// it finds no rot that members have yet to notice. Set it for a first look at a large collection. journal/check.md has the gain.
 	Quick bool
@@ -91,6 +93,8 @@ func (a *Archive) Check(ctx context.Context, l Locator, name string, o CheckOpti
 	o.Progress = cmp.Or(o.Progress, new(Progress))
 	if name == "" && !o.Revision.IsZero() {
 		return nil, fmt.Errorf("%w: a revision belongs to one name, so give that too", client.ErrBadInput)
+	} else if name != "" && o.Prefix != "" {
+		return nil, fmt.Errorf("%w: give a name or a prefix, and not both", client.ErrBadInput)
 	} else if err := checkCopy(o.RepairFrom); err != nil {
 		return nil, err
 	}
@@ -112,7 +116,9 @@ func (a *Archive) Check(ctx context.Context, l Locator, name string, o CheckOpti
 		return nil, err
 	}
 	r := last.report()
-	if name == "" && r.Blocks == 0 { // a mistyped collection must not pass for a sound one
+	if o.Prefix != "" && r.Blocks+len(r.Unknown)+len(r.Doubts) == 0 {
+		return nil, fmt.Errorf("%w: no name begins with %q", client.ErrAbsent, o.Prefix)
+	} else if name == "" && r.Blocks == 0 { // a mistyped collection must not pass for a sound one
 		if _, err := a.caller.Registration(ctx); err != nil {
 			return nil, err
 		}
@@ -162,7 +168,7 @@ func (c *audit) collection() error {
 	}
 	start := func(name string, listed bool) error {
 		isFolder := unlisted[name]
-		if delete(unlisted, name); !isFolder && c.leavesOut(lotOf(name)) {
+		if delete(unlisted, name); !shelf.HasPrefix(name, c.Prefix) || !isFolder && c.leavesOut(lotOf(name)) {
 			return context.Cause(c.ctx)
 		}
 		return c.start(&c.names, func() error {

@@ -142,6 +142,8 @@ type Folder struct {
 	QuotaUnchecked error
 	Unkept         Unkept
 
+	Unfit []Entry // see [Archive.OpenBucket]
+
 	archive *Archive
 	pinned  bool // it was asked for by its revision, or is a dry run's, so no newer one matters
 }
@@ -185,6 +187,15 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 		return nil, err
 	}
 	return f, a.heed(f.Doubts())
+}
+
+// FolderIn returns the folder whose manifest a block has, for a caller that has judged its caveats.
+func (a *Archive) FolderIn(b *client.Block) (*Folder, error) {
+	m, err := ParseManifest(b.Data)
+	if err != nil {
+		return nil, err
+	}
+	return &Folder{Manifest: m, Name: b.Proof.Proposal.Name, Block: b, archive: a}, nil
 }
 
 // OpenPath is OpenAny for FOLDER/PATH. A folder's name may have slashes in it too, so it takes the longest that is one, and returns the rest.

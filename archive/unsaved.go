@@ -130,6 +130,9 @@ func (r *restorer) judge(locals map[string]*local) {
 	a := &Archive{blocks: f.archive.chunks, chunks: f.archive.chunks, unhidden: f.archive.unhidden, timeout: f.archive.timeout, Cache: r.pages}
 	var history []*client.Block
 	unknown := a.persist(ctx, func() (err error) {
+		if f.IsBucket() {
+			return r.judgeObjects(ctx, a, locals)
+		}
 		history, err = a.log(ctx, a.chunks, f.Name)
 		return err
 	})

@@ -20,6 +20,9 @@ func (v versionFlag) deliverEntry(ctx context.Context, g *globals, name, path st
 		} else {
 			folder, err = a.OpenAny(ctx, name, o)
 		}
+		if err != nil && path == "" && v.takesBuckets {
+			folder, err = v.orBucket(ctx, a, name, false, err)
+		}
 		if err != nil {
 			return err
 		}

@@ -21,8 +21,9 @@ import (
 var errLost = errors.New("something is lost")
 
 type checkCommand struct {
-	Name     string   `arg:"" optional:"" help:"A folder or a block. By default, the whole collection."`
+	Name     string   `arg:"" optional:"" help:"A folder, a block, an object or s3/BUCKET. By default, the whole collection."`
 	Revision revision `placeholder:"R" help:"Check this revision instead of the newest."`
+	Prefix   string   `placeholder:"P" help:"Check only what has a name that begins with this, such as s3/BUCKET/2020/."`
 	// Quick sets the field of [archive.CheckOptions], which says what it gains, why it is off and when to give it.
 	Quick      bool   `help:"Have holders show proofs, but take their word for the bytes. This finds no rot that they have yet to notice."`
 	RepairFrom string `path:"in" placeholder:"DIR" help:"Upload what is missing, and nothing else, from this copy of the folder or block, or from a folder that has such copies under their names."`
@@ -41,6 +42,7 @@ type checkResult struct {
 	Network    proof.Hash     `json:"network"`
 	Collection proof.Key      `json:"collection"`
 	Name       string         `json:"name,omitempty"`
+	Prefix     string         `json:"prefix,omitempty"`
 	Revision   proof.Revision `json:"revision,omitzero"`
 	Quick      bool           `json:"quick"`
 	Began      time.Time      `json:"began"` // the first of the runs, if it was resumed
@@ -70,8 +72,11 @@ func (cmd *checkCommand) Run(ctx context.Context, g *globals) error {
 	}
 	headroom.Keep()
 	return g.connect(func(c *client.Client) error {
-		r := checkResult{Network: genesis.Network, Collection: c.Collection(), Name: cmd.Name, Revision: cmd.Revision.Revision, Quick: cmd.Quick}
-		subject := sha256.Sum256(fmt.Append(nil, r.Collection, r.Revision, r.Quick, r.Name))
+		if prefix, _ := g.bucketPrefix(ctx, c, cmd.Name); prefix != "" && cmd.Prefix == "" { // or else the check reports the name as unknown
+			cmd.Name, cmd.Prefix = "", prefix
+		}
+		r := checkResult{Network: genesis.Network, Collection: c.Collection(), Name: cmd.Name, Prefix: cmd.Prefix, Revision: cmd.Revision.Revision, Quick: cmd.Quick}
+		subject := sha256.Sum256(fmt.Append(nil, r.Collection, r.Revision, r.Quick, r.Name+r.Prefix))
 		done, err := sampled.Open(filepath.Join(dir, fmt.Sprintf("%.8x.unfinished", subject)))
 		if err != nil {
 			return err
@@ -81,7 +86,7 @@ func (cmd *checkCommand) Run(ctx context.Context, g *globals) error {
 			warn("resuming the check that began on %s, which has sampled %d blocks", done.Began.Format(time.DateTime), done.Resumed)
 		}
 		progress, stop := showProgress()
-		o := archive.CheckOptions{Revision: r.Revision, Quick: cmd.Quick, RepairFrom: cmd.RepairFrom, Sampled: done, Progress: progress}
+		o := archive.CheckOptions{Revision: r.Revision, Prefix: cmd.Prefix, Quick: cmd.Quick, RepairFrom: cmd.RepairFrom, Sampled: done, Progress: progress}
 		a := archive.New(c, g.timeout())
 		name, err := a.BlockName(ctx, cmd.Name)
 		if err == nil {

@@ -16,7 +16,7 @@ import (
 
 type findCommand struct {
 	Pattern string `arg:"" help:"A part of the name, or a pattern such as '*.{tif,jpg}'. With a slash it is compared with the path. Case does not matter."`
-	Name    string `arg:"" optional:"" help:"The folder to search, or FOLDER/PATH. By default, all folders."`
+	Name    string `arg:"" optional:"" help:"The folder to search, or FOLDER/PATH, or s3/BUCKET. By default, all folders and buckets."`
 	versionFlag
 	caveatFlag
 }
@@ -41,7 +41,7 @@ func (cmd *findCommand) Run(ctx context.Context, g *globals) error {
 	out, pattern := g.newList(), loosely(cmd.Pattern)
 	search := func(folder *archive.Folder, from archive.Entry) error {
 		doubts := doubtsOf(folder)
-		return folder.WalkFrom(ctx, from, func(e archive.Entry) error {
+		return walkAll(ctx, folder, from, func(e archive.Entry) error {
 			shown, text := e, e.Name()
 			if shown.Path = folder.Name + "/" + e.Path; strings.Contains(pattern, "/") {
 				text = shown.Path
@@ -52,7 +52,7 @@ func (cmd *findCommand) Run(ctx context.Context, g *globals) error {
 			return out.add(describeFound(folder, e, doubts), entryLine(shown))
 		})
 	}
-	if cmd.Name != "" {
+	if cmd.takesBuckets = true; cmd.Name != "" {
 		return cmd.deliverEntry(ctx, g, cmd.Name, "", cmd.caveatFlag, func(f *archive.Folder, from archive.Entry) error { return out.end(search(f, from)) })
 	}
 	return g.withArchive(func(a *archive.Archive) error {
@@ -71,6 +71,15 @@ func (cmd *findCommand) Run(ctx context.Context, g *globals) error {
 				}
 				caveat, err = caveat.And(folder.Doubts()), search(folder, folder.Top())
 			}
+			failures = errors.Join(failures, err)
+		}
+		if objects, err := a.OpenBucket(ctx, "s3", false); err == nil {
+			warnOf("the list of objects", objects.Doubts())
+			caveat, failures = caveat.And(objects.Doubts()), errors.Join(failures, search(objects, objects.Top()))
+		} else if caveat = caveat.And(client.CaveatOf(err)); errors.Is(err, client.ErrRefused) {
+			warn("no object was searched: %v", err)
+			caveat.Unconfirmed = true
+		} else if !errors.Is(err, client.ErrAbsent) {
 			failures = errors.Join(failures, err)
 		}
 		return cmd.delivered(out.end(errors.Join(failures, ctx.Err())), caveat)

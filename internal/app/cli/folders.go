@@ -36,7 +36,13 @@ type folderResult struct {
 	Note   string    `json:"note,omitempty"`
 }
 
-func describeFolder(f *archive.Folder) folderResult { return describeSummary(f.Summary()) }
+func describeFolder(f *archive.Folder) folderResult {
+	r := describeSummary(f.Summary())
+	if f.IsBucket() {
+		r.marksResult = describeMarks(f.Doubts(), f.Block.Fresh, f.Block.Anchored, false)
+	}
+	return r
+}
 
 func describeSummary(s archive.Summary) folderResult {
 	r := folderResult{Name: s.Name, Revision: s.Revision, Files: s.Files, Size: s.Bytes, Title: s.Title, Note: s.Note}
@@ -94,6 +100,8 @@ type versionFlag struct {
 	// is off because the limit stops hostile folders: fifteen listings once made a restore write 49,150 folders and links in 24 s,
 	// and are now refused in 0.05 s. Give it for a refused folder that you trust. See journal/verdict.md.
 	MaxFolders int64 `placeholder:"N" help:"Allow up to this many folders and links. A folder in the first format, which does not count them, otherwise gets a cautious limit."`
+
+	takesBuckets bool // it is set by the commands that can do without a revision and a proof
 }
 
 // deliver is open for a command whose exit code tells of a caveat.
@@ -109,6 +117,9 @@ func (v versionFlag) deliver(ctx context.Context, g *globals, name string, flag 
 func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*archive.Folder) error) error {
 	return g.withArchive(func(a *archive.Archive) error {
 		folder, err := a.OpenAny(ctx, name, client.GetOptions{Revision: v.Revision.Revision})
+		if err != nil && v.takesBuckets {
+			folder, err = v.orBucket(ctx, a, name, true, err)
+		}
 		if err != nil {
 			return err
 		}
@@ -118,7 +129,11 @@ func (v versionFlag) open(ctx context.Context, g *globals, name string, f func(*
 
 // use warns of a folder's caveats, and runs f.
 func (v versionFlag) use(folder *archive.Folder, f func(*archive.Folder) error) (err error) {
-	warnOfDoubts(folder.Block)
+	if folder.IsBucket() {
+		warnOf("this list of objects", folder.Doubts())
+	} else {
+		warnOfDoubts(folder.Block)
+	}
 	if err := v.limit(folder); err != nil {
 		return err
 	}
@@ -311,7 +326,7 @@ func resumable(ctx context.Context, err error, progress *archive.Progress) error
 }
 
 type restoreCommand struct {
-	Name string `arg:"" help:"The name that it was added under."`
+	Name string `arg:"" help:"The name that it was added under, or s3/BUCKET, or an object or a path in that."`
 	Dir  string `arg:"" path:"" help:"The folder to write into. A file there is replaced only if some revision has its bytes at that path."`
 	Path string `path:"once" placeholder:"P" help:"Restore only this file or folder, in its usual place below DIR."`
 	// Sync and Overwrite set the fields of [archive.RestoreOptions], which says why they are off and when to give them.
@@ -341,6 +356,7 @@ func (cmd *restoreCommand) deliverKept(ctx context.Context, g *globals, name str
 }
 
 func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
+	cmd.takesBuckets = true
 	deliver := cmd.deliver
 	if cmd.From != "" {
 		deliver = cmd.deliverKept
@@ -369,6 +385,9 @@ func (cmd *restoreCommand) Run(ctx context.Context, g *globals) error {
 		what := fmt.Sprintf("%d files, %v", folder.Files, size(folder.Bytes))
 		if cmd.Path != "" {
 			what = fmt.Sprintf("%q, %v", cmd.Path, size(progress.Total.Load()))
+		}
+		if folder.IsBucket() {
+			return errors.Join(g.print(result, "restored %s to %s: %s", printable(folder.Name), cmd.Dir, what), errOfUnfit(folder))
 		}
 		return g.print(result, "restored revision %v to %s: %s", folder.Block.Revision, cmd.Dir, what)
 	})

@@ -12,7 +12,7 @@ import (
 )
 
 type lsCommand struct {
-	Name   string `arg:"" optional:"" help:"A folder whose files to list, or FOLDER/PATH for a part of it."`
+	Name   string `arg:"" optional:"" help:"A folder whose files to list, or FOLDER/PATH for a part of it; or s3, or s3/BUCKET, for objects."`
 	Blocks bool   `help:"List every block by name, with its revision and size. A folder counts as one block, its manifest."`
 	Prefix string `placeholder:"P" help:"With --blocks, only names that begin with this. Those under .lanternpost/ are left out unless it begins with that."`
 	versionFlag
@@ -29,7 +29,7 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 	case cmd.Prefix != "":
 		return badInput("--prefix needs --blocks")
 	}
-	if cmd.Name != "" {
+	if cmd.takesBuckets = true; cmd.Name != "" {
 		return cmd.deliverEntry(ctx, g, cmd.Name, "", cmd.caveatFlag, func(folder *archive.Folder, from archive.Entry) error {
 			return cmd.listFiles(ctx, g, folder, from)
 		})
@@ -119,7 +119,7 @@ func describeEntry(e archive.Entry, doubts *marksResult) entryResult {
 
 func (cmd *lsCommand) listFiles(ctx context.Context, g *globals, folder *archive.Folder, from archive.Entry) error {
 	out, doubts := g.newList(), doubtsOf(folder)
-	err := folder.WalkFrom(ctx, from, func(e archive.Entry) error { return out.add(describeEntry(e, doubts), entryLine(e)) })
+	err := walkAll(ctx, folder, from, func(e archive.Entry) error { return out.add(describeEntry(e, doubts), entryLine(e)) })
 	if err == nil && g.JSON && out.count == 0 && doubts != nil {
 		err = errSeemsEmpty(fmt.Sprintf("%q", folder.Name), folder.Doubts())
 	}

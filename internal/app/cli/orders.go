@@ -189,7 +189,7 @@ func (cmd *ordersCommand) print(g *globals, orders []client.Order) error {
 }
 
 type cancelCommand struct {
-	Name string `arg:"" optional:"" help:"The block or folder. Without one, give --by, --since or --prefix."`
+	Name string `arg:"" optional:"" help:"The block, folder, object or s3/BUCKET. Without one, give --by, --since or --prefix."`
 	choiceFlags
 	recoveryFlag
 }
@@ -200,6 +200,11 @@ func (cmd *cancelCommand) Run(ctx context.Context, g *globals) error {
 		return badInput(`give a name, or else --by, --since or --prefix; "lanternpost orders" takes those too, and lists what they pick`)
 	}
 	return cmd.connect(ctx, g, func(c *client.Client) error {
+		if prefix, err := g.bucketPrefix(ctx, c, cmd.Name); err != nil {
+			return err
+		} else if prefix != "" {
+			cmd.Name, cmd.Prefix = "", prefix
+		}
 		if cmd.Name == "" {
 			return cmd.cancelPicked(ctx, g, c)
 		}

@@ -51,17 +51,25 @@ func (cmd *gcCommand) Run(ctx context.Context, g *globals) error {
 }
 
 type eraseCommand struct {
-	Name string `arg:"" help:"A block or folder that has been deleted or pruned."`
+	Name   string `arg:"" optional:"" help:"A block, folder or object that has been deleted or pruned, or s3/BUCKET for all such objects in it."`
+	Prefix string `placeholder:"P" help:"In place of a name: all that \"orders --prefix P\" lists."`
 	recoveryFlag
 	trustFlag
 }
 
 func (cmd *eraseCommand) Run(ctx context.Context, g *globals) error {
-	if err := proof.CheckName(cmd.Name); err != nil {
+	if (cmd.Name == "") == (cmd.Prefix == "") {
+		return badInput("give either a name or --prefix")
+	} else if err := proof.CheckName(cmd.Name); err != nil && cmd.Prefix == "" {
 		return badInput("%w", err)
 	}
 	return cmd.insist(ctx, g, func(c *client.Client) error {
 		a := cmd.archive(c, g)
+		if prefix, err := g.bucketPrefix(ctx, c, cmd.Name); err != nil {
+			return err
+		} else if prefix += cmd.Prefix; prefix != "" {
+			return eraseBelow(ctx, g, a, prefix)
+		}
 		name, err := a.BlockName(ctx, cmd.Name)
 		if err != nil {
 			return err
@@ -72,6 +80,28 @@ func (cmd *eraseCommand) Run(ctx context.Context, g *globals) error {
 		}
 		return g.printReclaimed(r, err)
 	})
+}
+
+// eraseBelow erases each name that has an order waiting, and begins with a prefix.
+func eraseBelow(ctx context.Context, g *globals, a *archive.Archive, prefix string) error {
+	var all client.Reclaimed
+	orders, err := (&choiceFlags{Prefix: prefix}).orders(ctx, a)
+	if _, partial := errors.AsType[client.Caveat](err); partial {
+		all.Kept = append(all.Kept, errors.New("some blocks could not be listed or read, and may have orders too"))
+	} else if err != nil {
+		return err
+	} else if len(orders) == 0 {
+		warn("nothing below %q was waiting to be erased; delete or prune it first", prefix)
+	}
+	for _, name := range namesOf(orders, func(client.Order) bool { return true }) {
+		r, err := a.Reclaim(ctx, name)
+		if all.FreedBytes, all.Kept = all.FreedBytes+r.FreedBytes, append(all.Kept, r.Kept...); err != nil {
+			return fmt.Errorf("%v are freed, and then for %q: %w", size(all.FreedBytes), name, err)
+		} else if all.WaitingBytes += r.WaitingBytes; r.Next.After(all.Next) {
+			all.Next = r.Next
+		}
+	}
+	return g.printReclaimed(all, nil)
 }
 
 func (g *globals) printReclaimed(r client.Reclaimed, err error) error {

@@ -31,6 +31,9 @@ type headKey struct {
 
 func (key headKey) open() (*archive.Folder, error) {
 	open := func(ctx context.Context, o client.GetOptions) (*archive.Folder, error) {
+		if archive.MayBeBucket(key.name) {
+			return key.archive.OpenAny(ctx, key.name, o)
+		}
 		return key.archive.Open(ctx, key.name, o)
 	}
 	return readFirmly(context.Background(), key.terms, open, func(f *archive.Folder) *client.Block { return f.Block })

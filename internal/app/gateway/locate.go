@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -144,6 +145,9 @@ func notFound(err error) bool { return err != nil && status(err) == http.StatusN
 func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []string, t terms) (place, error) {
 	splits, first, anyRevision := splitsOf(segments), headKey{archive: a, name: segments[0]}, terms{revision: t.revision, strict: t.strict, lenient: t.lenient}
 	needed, _ := g.nameSegments.Get(first)
+	if whole := (split{name: strings.Join(segments, "/")}); archive.MayBeBucket(whole.name) && len(segments) > 2 && !slices.Contains(splits, whole) {
+		splits = append(splits, whole) // a key may be longer than a name, and have what a name may not
+	}
 	var reads []*headRead
 	var nearest place // the last folder that lacks its path
 	var lacks error
@@ -214,6 +218,11 @@ func (g *gateway) readAll(a *archive.Archive, splits []split, t terms) []*headRe
 func (g *gateway) follow(ctx context.Context, a *archive.Archive, read *headRead, s split) (p place, err error) {
 	if p.folder, err = read.wait(); err != nil {
 		return place{}, err
+	}
+	if file := p.folder.ObjectPath(); file != "" && s.path != "" {
+		return place{}, p.folder.Lacks(fmt.Sprintf("anything below the object %q", s.name))
+	} else if file != "" {
+		s.path = file
 	}
 	p.key = fileKey{a, p.folder.Block.Proof.Proposal.Content, s.path}
 	if p.file, _ = g.files.Get(p.key); p.file != nil {

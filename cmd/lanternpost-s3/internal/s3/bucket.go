@@ -32,12 +32,15 @@ type bucket struct {
 	Versioning types.BucketVersioningStatus `json:"versioning,omitempty"`
 	Tags       map[string]string            `json:"tags,omitempty"`
 
-	block  *client.Block
-	readAt time.Time
+	block    *client.Block
+	readAt   time.Time
+	isFolder bool
 }
 
 func (g *gateway) bucket(name string) (*bucket, error) {
-	if b, ok := g.buckets.Get(name); ok && time.Since(b.readAt) < bucketLife {
+	if g.policy.Admit(g.blocks.Collection()) != nil {
+		return nil, errWithheld
+	} else if b, ok := g.buckets.Get(name); ok && time.Since(b.readAt) < bucketLife {
 		return b, nil
 	}
 	b, err, shared := g.bucketReads.Do(strings.Clone(name), func() (any, error) {
@@ -51,8 +54,17 @@ func (g *gateway) bucket(name string) (*bucket, error) {
 
 func (g *gateway) freshBucket(name string) (_ *bucket, err error) {
 	b := &bucket{readAt: time.Now()}
-	if b.block, err = g.newestBlock(g.nameOf(shelf.Buckets + name)); err != nil {
+	if len(name) <= maxBucketBytes {
+		b.block, err = g.newestBlock(g.nameOf(shelf.Buckets + name))
+	}
+	var f *archive.Folder
+	if g.public && b.block == nil && (err == nil || errors.Is(err, client.ErrBadInput)) {
+		f, err = g.folder(name)
+	}
+	if b.isFolder = f != nil; err != nil {
 		return nil, err
+	} else if b.isFolder {
+		b.Created = f.Date.Std()
 	} else if b.block == nil {
 		g.buckets.Delete(name)
 		return nil, s3err.GetBucketErr(s3err.ErrNoSuchBucket, strings.Clone(name))
@@ -134,21 +146,27 @@ func (g *gateway) ListBuckets(_ context.Context, in s3response.ListBucketsInput)
 	names, err := g.firstNames(clip(in.Prefix), clip(in.ContinuationToken)+shelf.AfterNumbers, int(in.MaxBuckets)+1)
 	if err != nil {
 		return out, err
-	} else if len(names) > int(in.MaxBuckets) && in.MaxBuckets > 0 {
-		names = names[:in.MaxBuckets]
-		out.ContinuationToken = names[len(names)-1].base()
 	}
-	out.Buckets.Bucket = make([]s3response.ListAllMyBucketsEntry, len(names))
-	return out, each(len(names), func(i int) error {
+	buckets := make([]s3response.ListAllMyBucketsEntry, len(names))
+	err = each(len(names), func(i int) error {
 		block, err := g.blocks.Get(g.ctx, names[i].name, client.GetOptions{Revision: names[i].revision, AnyHolder: true})
 		if err != nil {
 			return err
 		}
 		var b bucket
 		_ = json.Unmarshal(block.Data, &b) // one that is damaged is listed without its date
-		out.Buckets.Bucket[i] = s3response.ListAllMyBucketsEntry{Name: names[i].base(), BucketRegion: region, CreationDate: b.Created}
+		buckets[i] = s3response.ListAllMyBucketsEntry{Name: names[i].base(), BucketRegion: region, CreationDate: b.Created}
 		return nil
 	})
+	if err == nil && g.public {
+		buckets, err = g.withFolders(in, buckets)
+	}
+	if len(buckets) > int(in.MaxBuckets) && in.MaxBuckets > 0 {
+		buckets = buckets[:in.MaxBuckets]
+		out.ContinuationToken = buckets[len(buckets)-1].Name
+	}
+	out.Buckets.Bucket = buckets
+	return out, err
 }
 
 func (g *gateway) PutBucketVersioning(ctx context.Context, name string, status types.BucketVersioningStatus) error {
@@ -197,7 +215,10 @@ func (*gateway) GetBucketOwnershipControls(context.Context, string) (types.Objec
 	return types.ObjectOwnershipBucketOwnerEnforced, nil
 }
 
-func (*gateway) GetBucketPolicy(_ context.Context, name string) ([]byte, error) {
+func (g *gateway) GetBucketPolicy(_ context.Context, name string) ([]byte, error) {
+	if g.public {
+		return []byte(readPolicy), nil
+	}
 	return nil, s3err.GetBucketErr(s3err.ErrNoSuchBucketPolicy, name)
 }
 

@@ -49,10 +49,14 @@ func handle(c fiber.Ctx) error {
 	if err != nil {
 		return c.Next() // which refuses it
 	} else if refusal, ok := errors.AsType[s3err.S3Error](checkCall(c, path)); ok {
-		c.Response().Header.SetContentType(fiber.MIMEApplicationXML)
-		return c.Status(refusal.StatusCode()).Send(refusal.XMLBody(utils.EnsureRequestIDs(c)))
+		return refuse(c, refusal)
 	}
 	return c.Next()
+}
+
+func refuse(c fiber.Ctx, refusal s3err.S3Error) error {
+	c.Response().Header.SetContentType(fiber.MIMEApplicationXML)
+	return c.Status(refusal.StatusCode()).Send(refusal.XMLBody(utils.EnsureRequestIDs(c)))
 }
 
 func (x *exchange) end(c fiber.Ctx) {

@@ -19,6 +19,8 @@ import (
 func (g *gateway) find(ctx context.Context, in *s3.GetObjectInput) (out *s3.GetObjectOutput, r *record, from int64, err error) {
 	if r, err = g.version(*in.Bucket, *in.Key, value(in.VersionId)); err != nil {
 		return nil, nil, 0, err
+	} else if err := g.checkAllowed(r); err != nil {
+		return nil, nil, 0, err
 	}
 	out = &s3.GetObjectOutput{ETag: unlessZero(r.ETag), LastModified: &r.Modified, VersionId: g.shownVersion(*in.Bucket, r), StorageClass: types.StorageClassStandard}
 	if err := r.errIfMarker(value(in.VersionId)); err != nil {
@@ -93,6 +95,8 @@ func (g *gateway) GetObject(ctx context.Context, in *s3.GetObjectInput) (_ *s3.G
 	out, r, from, err := g.find(ctx, in)
 	if err != nil {
 		return out, err
+	} else if exchangeOf(ctx).receipt && r.folder != nil {
+		return nil, unsupported("A folder has one receipt for all its files, which the HTTP gateway gives.")
 	} else if exchangeOf(ctx).receipt {
 		var receipt bytes.Buffer
 		if err := g.archive.WriteReceipt(g.ctx, r.block, &receipt); err != nil {
@@ -157,7 +161,7 @@ type contentReader struct {
 
 func (g *gateway) open(r *record, from, to int64) *contentReader {
 	ctx, cancel := context.WithCancel(g.ctx)
-	next, stop := iter.Pull2(g.archive.ReadContent(ctx, r.content, from, to))
+	next, stop := iter.Pull2(g.bytesOf(ctx, r, from, to))
 	return &contentReader{next: next, stop: func() { cancel(); stop() }}
 }
 

@@ -56,6 +56,11 @@ func (l *listing) common(key string) string {
 
 // walk visits, in order, the keys that fall under no common prefix, and notes those prefixes, until the page is full.
 func (g *gateway) walk(l *listing, withMarkers bool, visit func(stated) error) error {
+	if f, err := g.folderAt(l.bucket); err != nil || f != nil && l.room == 0 && l.last == "" {
+		return err
+	} else if f != nil {
+		return g.walkFolder(l, f, f.Top(), visit)
+	}
 	names := objectsOf(l.bucket)
 	prefix, _ := shelf.Escape(l.prefix)
 	after, cut := shelf.Escape(l.after)

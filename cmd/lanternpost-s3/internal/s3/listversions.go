@@ -45,7 +45,8 @@ const logsAtOnce = 32
 
 func (g *gateway) ListObjectVersions(ctx context.Context, in *s3.ListObjectVersionsInput) (out s3response.ListVersionsResult, err error) {
 	defer g.translate(&err)
-	if _, err := g.freshBucket(*in.Bucket); err != nil {
+	b, err := g.freshBucket(*in.Bucket)
+	if err != nil {
 		return out, err
 	}
 	l := &listing{bucket: *in.Bucket, prefix: value(in.Prefix), delimiter: value(in.Delimiter), after: value(in.KeyMarker), room: value(in.MaxKeys)}
@@ -63,7 +64,7 @@ func (g *gateway) ListObjectVersions(ctx context.Context, in *s3.ListObjectVersi
 			})
 		}
 	}
-	if id := value(in.VersionIdMarker); id != "" && strings.HasPrefix(l.after, l.prefix) && l.common(l.after) == "" {
+	if id := value(in.VersionIdMarker); id != "" && !b.isFolder && strings.HasPrefix(l.after, l.prefix) && l.common(l.after) == "" {
 		versions, passed, err := g.versionsAfter(g.objectName(l.bucket, l.after), id)
 		if err != nil {
 			return out, err
@@ -72,11 +73,11 @@ func (g *gateway) ListObjectVersions(ctx context.Context, in *s3.ListObjectVersi
 	}
 
 	// Each key has a version at least, so a page of keys is enough. Their histories are read only as far as the page has room.
-	keys, objects := *l, make(map[string]string)
+	keys, objects := *l, make(map[string]stated)
 	var items []string // keys and common prefixes
 	err = g.walk(&keys, true, func(current stated) error {
 		if keys.admit(current.Key) {
-			items, objects[current.Key] = append(items, current.Key), current.at.name
+			items, objects[current.Key] = append(items, current.Key), current
 		}
 		return nil
 	})
@@ -88,8 +89,10 @@ func (g *gateway) ListObjectVersions(ctx context.Context, in *s3.ListObjectVersi
 	for some := range slices.Chunk(items, logsAtOnce) {
 		histories := make([][]stated, len(some))
 		err := each(len(some), func(i int) (err error) {
-			if name, ok := objects[some[i]]; ok && !l.truncated {
-				histories[i], err = g.versions(name)
+			if current, ok := objects[some[i]]; ok && current.folder != nil {
+				histories[i] = []stated{current}
+			} else if ok && !l.truncated {
+				histories[i], err = g.versions(current.at.name)
 			}
 			return err
 		})

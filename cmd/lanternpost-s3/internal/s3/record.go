@@ -40,6 +40,10 @@ type record struct {
 	size    int64
 	content archive.Content
 	block   *client.Block
+
+	// These are set in place of the last two for a file of a folder.
+	folder *archive.Folder
+	file   archive.Entry
 }
 
 // A run is some parts of one size.

@@ -15,22 +15,22 @@ import (
 	"errors"
 	"log/slog"
 	"math"
-	"net"
 	"net/http"
-	"time"
 
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/cli"
+	"lanternpost.org/lanternpost/internal/app/public"
 	"lanternpost.org/lanternpost/internal/base/recent"
-	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/shelf"
 )
@@ -65,6 +65,8 @@ type shared struct {
 	lasting context.Context // outlives any client
 	log     *slog.Logger
 	owner   string // the access key
+	public  bool
+	policy  *public.Policy
 	blocks  bounded
 	archive *archive.Archive
 
@@ -77,27 +79,32 @@ type shared struct {
 	room        room
 }
 
-// Serve serves a client's collection until ctx ends. It tells listening the addresses once it has them.
-// A timeout, unless it is zero, bounds each call to the network.
-func Serve(ctx context.Context, c *client.Client, timeout time.Duration, keys home.S3Keys, address string, log *slog.Logger, listening func([]net.Addr)) error {
+// Serve serves a client's collection until ctx ends.
+func Serve(ctx context.Context, c *client.Client, o cli.S3Options) error {
+	timeout, keys := o.Timeout, o.Keys
 	calls, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	g := &gateway{ctx: calls, shared: &shared{
-		room: room{ask: c.Usage}, lasting: calls, log: log, owner: keys.Access, blocks: bounded{c.AllowCaveats(), timeout}, archive: archive.New(c, timeout),
+		room: room{ask: c.Usage}, lasting: calls, log: o.Log, public: o.Public, policy: o.Policy, owner: keys.Access, blocks: bounded{c.AllowCaveats(), timeout}, archive: archive.New(c, timeout),
 		shelved: recent.New[string, string](namesKept), enrolled: recent.New[string, bool](maxRequests),
 		buckets: recent.New[string, *bucket](maxRequests), records: recent.NewCache[revisionOf, *record](recordCacheBytes),
 	}}
 	g.archive.Cache = archive.NewCache(chunkCacheBytes)
 	c.Network().HoldDirectory()
 	root := auth.Account{Access: keys.Access, Secret: keys.Secret, Role: auth.RoleAdmin}
+	first := handle
+	if o.Public {
+		first = handlePublic
+		utils.SetBucketNameValidationStrict(false) // a folder may have any name
+	}
 	server, err := s3api.New(g, middlewares.RootUserConfig{Access: keys.Access, Secret: keys.Secret}, region, auth.NewIAMServiceSingle(root), nil, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithMpMaxParts(maxParts), s3api.WithConcurrencyLimiter(maxConnections, maxRequests),
-		s3api.WithMiddleware("/", handle), s3api.WithOnListenAddrs(listening))
+		s3api.WithMiddleware("/", first), s3api.WithOnListenAddrs(o.Listening))
 	if err != nil {
 		return err
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- server.ServeMultiPort([]string{address}) }()
+	go func() { ended <- server.ServeMultiPort([]string{o.Address}) }()
 	select {
 	case err := <-ended:
 		return err
@@ -129,6 +136,9 @@ func (g *gateway) translate(err *error) {
 		answer.Code, answer.HTTPStatusCode = "InternalError", http.StatusInternalServerError
 	}
 	g.log.Warn("request failed", "status", answer.HTTPStatusCode, "error", *err)
+	if g.public { // the cause may name a peer's address, or a file of the home
+		answer.Description = "This could not be had from the network just now."
+	}
 	*err = answer
 }
 

@@ -108,6 +108,11 @@ func (g *gateway) version(bucket, key, id string) (*record, error) {
 	if err := cmp.Or(checkKey(key), checkVersion(id)); err != nil {
 		return nil, err
 	}
+	if f, err := g.folderAt(bucket); err != nil {
+		return nil, err
+	} else if f != nil {
+		return g.fileIn(f, key, id)
+	}
 	name := g.objectName(bucket, key)
 	switch current, err := g.newest(name); {
 	case err != nil || current != nil && (id == "" || current.isVersion(id)):
