@@ -41,6 +41,43 @@ It finds both planted bugs, in which the signature leaves out the root or the bl
 - **Members count distinct readers, against their own lines.** One busy gateway makes no throng, and nor does anything in `town`.
 - **Members tell guides which proxies have stopped asking,** so the dead are seldom named after a second or two.
 
+## The result
+
+**The target is not shown on real packets.** With 2,700 readers a second, the lab's one machine of 32 virtual cores runs out of processors, and every run was void.
+
+**Simulated,** by `TestAThrongIsServedThroughProxiesThoughItsBlockIsWrittenAllTheTime`, in three runs. It has the shipped readers, guides, proxies and uplink queues among 60 peers with 20 Mbit/s. No packet is lost, and computing takes no time.
+2,700 new readers a second come for 1.25 s, while the block is written ten times a second.
+
+| | median (worst) |
+|---|---|
+| reads that failed, or were unconfirmed or stale | none |
+| p99 from half a second on | 190 ms (192) |
+| p99 of all, so with the first readers | 256 ms (263) |
+| the busiest member's share of its line | 32% (35%) |
+
+With a tenth of the other peers replaying and a tenth dying, p99 was 484 ms in one such run, before guides diverted a rush.
+
+**Measured,** in `busiest` with other rates, on 32 virtual cores. Each row is one run, unless it says otherwise.
+
+| readers a second | crowd's length | code | result |
+|---|---|---|---|
+| 2,700 | 20 s | `33e36b3b` | void; 679 reads answered |
+| 2,700 | 20 s | proxies alone; three runs | void; under 2,000 answered |
+| 1,350 | 6 s | and passes checked only when needed | none missed, all confirmed; median 182 ms and p99 394, or 203 from 2 s on |
+| 2,000 | 6 s | the same | void, by a delay line 24 ms late; none missed, all confirmed; median 194, p99 515 |
+| 2,700 | 2 to 6 s | the same; three runs | void; most missed |
+| 2,000 | 20 s | and guides divert a rush, and a new proxy rests | void; it collapsed after a second, on a host that withheld its processors for 59 s in all |
+| 2,700 | 20 s | the same; three runs | void; the first 200 ms of readers had a median of about 270 ms, where it had been about 520, and then it collapsed |
+
+The valid run spent 14 ms of processor on each read: 7.3 in the lab's process, 5.6 in peers and 1.1 in stewards. At 2,700 that would be up to 38 cores (calculated). The lab makes a client and fetches a pass for every read, and carries every packet.
+In the collapses, reads were begun late and guides answered late before any proxy failed. So we take the cause to be the machine, though only a larger one can show that.
+
+We had guessed that the members' first tips would come soon enough. They did not: a new reader sends its members 34 requests, most of them guesses at pieces, so the first tenth of a second buried the members, and the tips with them.
+Hence a guide that is rushed now names proxies by itself for 300 ms, and a new proxy waits for its route before its second read. Those two were not run apart.
+Readers also hedged after two round trips, which every new proxy exceeds. They now wait for three, which has not been run on real packets.
+
+`busiest-large` uses no proxies. In one valid run none of 3,213 reads missed; p99 was 786 ms, and 320 to 360 from 2 s on. A second run was void, and missed none either.
+
 ## What is left
 
 - A proxy that lies is named as often as any other, and costs its readers two round trips.

@@ -152,7 +152,8 @@ func (r *read) awaitsRoute() bool {
 // pursueProxies asks another proxy if the last has failed or is late. It returns when to look again, or zero if they have had their time.
 func (r *read) pursueProxies() (wake time.Time) {
 	p, now := &r.proxies, r.link.Now()
-	patience := 2*r.peers.Reach(flow.Peer{}) + ProxyGap + flow.RetransmitMargin // the proxy's round trip lies within ours
+	// The proxy's round trip lies within ours, and it needs a second when it is new or meets a write. All its readers would then hedge together.
+	patience := 3*r.peers.Reach(flow.Peer{}) + ProxyGap + flow.RetransmitMargin
 	if p.request == nil {
 		p.request = &wire.ProxyRead{Block: r.block, Nonce: r.nonces.next(now)}
 	}
@@ -166,7 +167,7 @@ func (r *read) pursueProxies() (wake time.Time) {
 		}
 		return p.askedAt.Add(patience)
 	}
-	if until := p.askedAt.Add(max(2*patience, hearOut)); p.waiting > 0 && until.After(now) {
+	if until := p.askedAt.Add(max(patience, hearOut)); p.waiting > 0 && until.After(now) {
 		return until
 	}
 	return time.Time{}
