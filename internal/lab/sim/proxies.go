@@ -92,9 +92,10 @@ func (p *peer) forgeProxyReply(t *task, r *wire.ProxyRead) wire.Message {
 		return &forged
 	}
 	route := p.truth.charters[forged.Copy.Proof.Proposal.Charter]
-	if forged.Charter != nil {
-		route = p.truth.charters[forged.Charter.Hash()]
+	if known := p.Member.Route(r.Block); known != nil && p.chance(0.8) { // or else that of the old revision, which may have been replaced
+		route = known
 	}
+	forged.Charter = &route.Charter
 	query := &wire.ProxyQuery{Block: r.Block, Root: r.Nonce}
 	if p.chance(0.5) {
 		query.Block[len(query.Block)-1]++ // which nobody has written
