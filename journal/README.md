@@ -372,6 +372,7 @@ These were fixed after `df229703`:
 - [verdict-2301](bugs/verdict-2301.md): The verdict was `ok` while full members and liars together stopped a cohort's writes
 - [verdict-2302](bugs/verdict-2302.md): The ledger did not confirm a loss that three members reported
 - [verdict-1040](bugs/verdict-1040.md): A gateway said `ok` between two of its own writes that were both refused
+- [reads-5800](bugs/reads-5800.md): A proxy could hide a fork that every honest member reported
 - [reads-627](bugs/reads-627.md): A read that raced a put over a tombstone was refused at once
 - [archive-628](bugs/archive-628.md): A `move` that mends a lost copy can leave the block on that old revision
 - [archive-625](bugs/archive-625.md): `add` saved an unmounted disk as a deletion unless its mount point was bare and untouched

@@ -28,6 +28,7 @@ A tally asks of a head only that it was made after the read began. The nonce did
 The signature has a label of its own, and covers the block, the root and the whole head, with its term. A proxy's query cannot name a revision. A member's word that it keeps a revision is signed without a nonce, since it stays true.
 
 A proxy can leave heads out, as a lossy line can. It could also leave out a stamp, and so bring a caveat about. So a reader takes only an answer that has none, and otherwise asks the members, who must then serve it.
+Nor does it count a head that claims a fork, since the proxy could withhold the other side. The first version did, and [so could miss a fork](bugs/reads-5800.md).
 It refuses a charter that has expired, or that is older than the one that it has, or than most of its guides have named.
 
 [`proxies.pml`](../model/proxies.pml) holds, and fails with any of five rules left out. One seed in eleven of the simulator sends readers to proxies, half of which replay, splice, or show the heads of another block.

@@ -215,7 +215,9 @@ func (r *read) acceptProxied(reply *wire.ProxyReply) error {
 		if !signedIn(ch, int(h.Seat), wire.HeadDigest(r.block, root, h.Head), h.Signature) {
 			return errForged
 		}
-		t.AddHead(ch.Members[h.Seat].ID, &h.Head)
+		if !tally.ClaimsFork(&h.Head, v.Ref()) { // a direct read would ask that member for the other side, which a proxy can withhold
+			t.AddHead(ch.Members[h.Seat].ID, &h.Head)
+		}
 	}
 	for _, k := range reply.Keepers {
 		if !signedIn(ch, int(k.Seat), wire.KeepsDigest(v.Ref(), k.Standing), k.Signature) {

@@ -210,3 +210,41 @@ func TestAProxyCannotShowACohortThatTheGuidesKnowToBeReplaced(t *testing.T) {
 	}
 	b.read(t)
 }
+
+// Three members have voted twice and hide that. The four others all know of the fork, and the proxy shows just two of them.
+func TestAProxyCannotHideAForkThatEveryHonestMemberReports(t *testing.T) {
+	b := newProxiedBlock()
+	other := b.cohort.Commit("atlas", 2, []byte("rival"))
+	member := func(seat int, request wire.Message) wire.Message {
+		reply := b.member(seat, b.newest, request)
+		if head, ok := reply.(*wire.Head); ok {
+			head.Forked = seat >= 3
+		} else if _, ok := request.(*wire.Log); ok {
+			return &wire.Proofs{Proofs: []proof.Proof{b.newest.Proof, *other}}
+		}
+		return reply
+	}
+	link := rpctest.NewLink(b.net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if seat := b.route.Charter.Seat(to.ID); seat >= 0 {
+			return member(seat, request), proxyTrip
+		}
+		switch r := request.(type) {
+		case *wire.Locate:
+			if r.TakesProxies {
+				return &wire.Located{Term: b.route.Charter.Term, Advice: wire.Advice{Proxies: []proof.Contact{{ID: proof.Key{9}}}}}, proxyTrip
+			}
+			return &wire.Located{Term: b.route.Charter.Term, Hints: b.route.Contacts()}, proxyTrip
+		case *wire.ProxyRead:
+			reply := &wire.ProxyReply{Copy: *b.newest}
+			for seat := range 5 {
+				signed := cohort.SignHead(b.cohort.VotingKeys[seat], &wire.ProxyQuery{Block: r.Block, Root: r.Nonce}, func(q wire.Message) wire.Message { return member(seat, q) })
+				reply.Heads = append(reply.Heads, wire.SeatedHead{Seat: uint8(seat), SignedHead: *signed.(*wire.SignedHead)})
+			}
+			return reply, proxyTrip
+		}
+		return wire.Fail(wire.ErrUnsupported), proxyTrip
+	})
+	if reading, err := b.reader.Read(link, quorum.Read{Block: b.block()}); err != nil || !reading.Forked {
+		t.Errorf("read %q with %+v: %v", reading.Bytes, reading.Marks, err)
+	}
+}

@@ -305,12 +305,17 @@ func (t *Tally) Result(ch *proof.Charter) Result {
 func (t *Tally) forked(ch *proof.Charter) bool {
 	served, claims := t.served.Ref(), 0
 	for _, h := range t.heads {
-		if h.Revision == served.Revision && (h.Forked || h.Hash != served.Hash) && ch.Seat(h.member) >= 0 {
+		if ClaimsFork(h.Head, served) && ch.Seat(h.member) >= 0 {
 			claims++
 		}
 	}
 	return !t.served.IsZero() && claims > t.genesis.Faults() ||
 		slices.ContainsFunc(t.proven, func(v proof.Verified) bool { return v.Revision() == served.Revision && v.Ref() != served })
+}
+
+// ClaimsFork reports whether a head says that another proposal than ref is proven at its revision.
+func ClaimsFork(h *wire.Head, ref proof.Ref) bool {
+	return h.Revision == ref.Revision && (h.Forked || h.Hash != ref.Hash)
 }
 
 // holders counts only the members of ch, since f bounds the liars of one term and not those of several together.
