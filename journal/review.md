@@ -102,3 +102,33 @@ Most changes were as strict as before, or stricter. These were not.
 | The test that writes give way to reads had its limits raised to 15 s and 4 s. | The product could have been slower to give way, unnoticed. | They went back to 2 s and 3 s. |
 
 One change made measurements easier, and stays. Since `6160d8c`, each client in the lab has a line of its own, so figures over a simulated distance cannot be compared across that commit.
+
+## Proxies, members who stay, and the changes beside them
+
+This review read the changes to the protocol from `33e36b3b` to `46d4fa7c`, and how they combine. It ran only the tests of its two fixes: no model, no simulator and no network.
+
+| it found | the fix |
+|---|---|
+| A proxy could hide a fork that every honest member reported. | [A proxied head that claims a fork does not count.](bugs/reads-5800.md) |
+| A peer's second file of routes was not among a home's own, so a `restore` could overwrite it. | It is now. |
+
+It found nothing wrong in these.
+
+| change | what was followed through |
+|---|---|
+| [Members who stay](confirming.md) | Every earlier term is still merged, and leases end by voting key. Only reads of the newest revision take their word. Expiry needs every member to lack the proof, and one honest keeper has voted or taken over. That last is still an argument alone. |
+| Caught liars | Caches, proxies, batches and the uplink pass the second query on whole, or refuse it. A relay cannot give the reply to another query. |
+| [Proxies](proxies.md) | The nonce, the path and what each signature covers; floors, tombstones, gaps and stamps; seats that do not exist; the bounds on waiting readers. |
+| [Pieces' hashes](cold-pieces.md) | Replay, compaction, a full disk and exports pass over them. `7748687b` already refuses the store by its format. |
+| Permits asked ahead, and the earned directory | A permit counts only from a seat of the verified charter, in its open term. The directory is only a hint. |
+| Late passes, and a mute steward | A long reply still needs a good pass. That steward neither votes nor grants leases, and judges anew at its next run whether it must wait. |
+
+These are left, and come from reading alone.
+
+- After three waves, a search that has heard enough asks only stewards and the silent, and not the members of a newer charter that it has just been shown. With the stewards down, a very old route may then take a second search.
+- A restart can bring back the route of a seat that was lost since the directory was last saved. The peer cannot vote there, and is as one that slept through the change.
+- An honest member that names proxies leaves out its proof, and a reader that stays with the members takes that for a bluff. It is not counted as a liar, but if it alone has a newer revision, the read does not wait for that.
+
+The tests that changed were read, and none was run with a planted bug. All are as strict as before, with two remarks.
+The simulator's count of heads takes those in a proxy's reply unchecked, so only its judgement of the answer would notice forged ones.
+One bug that the year's model plants is now coarser, and the ledger's own test of sleepers is what checks the rule that it used to break.
