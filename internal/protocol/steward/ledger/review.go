@@ -345,7 +345,8 @@ func (r *review) rotate() bool {
 	}
 	for _, i := range r.byTenure() {
 		st := r.seats[i]
-		if !st.live() || !(st.Leaving && r.canSpare(i) || r.served(i)) {
+		planned := r.Level() >= record.Level7 && st.peer != r.cohort.seats[i].peer // it waits for its turn, and has no seat yet
+		if planned || !st.live() || !(st.Leaving && r.canSpare(i) || r.served(i)) {
 			continue
 		}
 		p := r.heir(r.prefix(), r.seats, i)

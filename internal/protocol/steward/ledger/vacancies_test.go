@@ -95,3 +95,31 @@ func TestAPeerThatNeverAdmitsToCopyingGetsAtMostAThirdOverItsShare(t *testing.T)
 		t.Errorf("it has had %.2f times its share", float64(most)/float64(fair))
 	}
 }
+
+// A former stand-in keeps its place in a seat's line, with a tenure that may have ended long before it is called on again.
+func TestTheTenureOfAStandInThatWaitsForItsTurnIsNotRenewed(t *testing.T) {
+	const peers = 40
+	n := newNetwork(t, 0, public, func(g *proof.Genesis) { g.FoundingPeers = peers })
+	for range peers {
+		n.join("", 2*largeCapacity)
+	}
+	n.run(6 * time.Hour)
+	sleeper := n.nodes[0]
+	n.kill(sleeper)
+	n.run(13 * time.Hour)
+	n.restart(sleeper)
+	n.run(n.g.Timing.Tenure.Std())
+	n.kill(sleeper)
+	if n.run(time.Minute); len(n.Seats(sleeper.id)) > 0 || !n.writable() {
+		t.Errorf("it keeps %d seats, or a cohort cannot write", len(n.Seats(sleeper.id)))
+	}
+	twin, err := Restore(n.g, n.Snapshot())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, p := range n.nodes {
+		if has, restored := n.Share(p.id), twin.Share(p.id); has != restored {
+			t.Fatalf("a peer has %+v, and in a restored ledger %+v", has, restored)
+		}
+	}
+}
