@@ -32,10 +32,10 @@ func ownGateway(t *testing.T, u user, flags ...string) browser {
 }
 
 // settles repeats a request until it has a status, since a gateway may be reading its deny file or searching for chunks.
-func (b browser) settles(status int, path string) string {
+func (b browser) settles(status int, path string, headers ...string) string {
 	b.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-		if reply, body := b.send(http.MethodGet, path, nil, nil); reply.StatusCode == status {
+		if reply, body := b.send(http.MethodGet, path, nil, headers); reply.StatusCode == status {
 			return string(body)
 		} else if status == 451 && reply.StatusCode == 200 && !strings.HasSuffix(path, "?changed") || time.Now().After(deadline) {
 			b.Fatalf("%s gets %d, want %d: %.200s", path, reply.StatusCode, status, body)
@@ -102,6 +102,23 @@ func testPublicGateway(t *testing.T, n *network) {
 	if strings.Contains(b.settles(200, "/genesis.json"), "seeds") {
 		t.Error("the genesis has seeds")
 	}
+
+	// rclone is given the revision that it was last listed, which may have what the newest does not.
+	var listed []string
+	for deadline := time.Now().Add(patience); listed == nil; time.Sleep(100 * time.Millisecond) {
+		if reply, _ := b.send("PROPFIND", files, nil, []string{"User-Agent: rclone/", "Depth: 1"}); len(reply.Cookies()) > 0 {
+			listed = []string{"User-Agent: rclone/", "Cookie: " + reply.Cookies()[0].String()}
+		} else if time.Now().After(deadline) {
+			t.Fatalf("a listing gets %d, and no cookie", reply.StatusCode)
+		}
+	}
+	check(t, os.WriteFile(tree+"/by hash", []byte("redacted"), 0o644))
+	owner.run("add", tree, "old/maps", "--allow-unconfirmed")
+	owner.await("the new file is served", func() bool {
+		reply, _ := b.send(http.MethodGet, files+"by%20hash", nil, nil)
+		return reply.StatusCode == 200
+	})
+	b.settles(451, files+"by%20hash", listed...)
 
 	check(t, os.WriteFile(deny, []byte(id), 0o644))
 	b.settles(451, files+"free?changed")

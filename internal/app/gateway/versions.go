@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 
+	"lanternpost.org/lanternpost/internal/app/public"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -80,6 +81,8 @@ func (g *gateway) keepToListing(w http.ResponseWriter, r *http.Request, p place)
 		return p, errOtherVersion
 	} else if err != nil {
 		return p, err
+	} else if g.Policy.List().HasFile(a.Collection(), old.folder.Name, old.file.Entry) {
+		return p, public.ErrDenied
 	}
 	describe(w, old.folder.Block)
 	w.Header()["Cache-Control"] = cacheNever
