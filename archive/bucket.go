@@ -110,6 +110,8 @@ func (g *gathering) add(bucket string, b *client.Block) error {
 	o, err := ParseObject(b.Data)
 	if err = errors.Join(err, json.Unmarshal(o.Meta, &meta)); err != nil {
 		return fmt.Errorf("%w: the block %q is no object: %v", ErrFormat, b.Proof.Proposal.Name, err)
+	} else if name := b.Proof.Proposal.Name; shelf.Stem(name) != shelf.ObjectStem(bucket, meta.Key) { // its writer may have no grant for that key
+		return fmt.Errorf("%w: the block %q claims the key of another, %.80q", ErrFormat, name, meta.Key)
 	}
 	m, _ := parseRoot(b.Data)
 	e, whole := m.root.entries[0], shelf.Objects+bucket+"/"+meta.Key
