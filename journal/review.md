@@ -5,6 +5,25 @@ A fault test that fails is changed only if it is itself wrong, and another reade
 
 This entry covers the reviews up to `753a175`. They read nearly all of the product, but not the lab or the dashboard's templates. The record of each, change by change, is this file as of that commit.
 
+## A later reading: seating, the keeper and the doors
+
+This read the ledger's stand-ins, churn and spreading; the marker of `restore`; the parts of open uploads; `watch`, `keep` and BagIt; and both public gateways, with buckets as folders. Each fault was shown by a failing test, and is fixed.
+
+| fault | why it was missed | test |
+|---|---|---|
+| A former stand-in that was chosen again, with a tenure long over, had that renewed while it still waited for its turn. That wrote it into the cohort without a charter. The silent member kept its seats in the indexes, and a restored ledger differed from a running one. | It takes a peer that stays on, and months between two sleeps. The same slip had just been mended for merges: a review's seats may hold a replacement that has not happened. | `TestTheTenureOfAStandInThatWaitsForItsTurnIsNotRenewed` |
+| A file that is denied by its hash was served from an older revision, to a caller with the cookie of rclone's listing. | That path looks the file up a second time. | `TestWithTheDefaults` |
+| In a bucket's folder, an object could claim another's key, and so pass the prefix of its writer's grant. | The key was taken from the block, and not compared with its name. | `TestNoObjectStandsInForAnotherKeyOfItsBucket` |
+
+The tests that these changes replaced are as strict as before, with one exception. The year's planted bug no longer takes out only the rule for a cohort in danger. A test of the ledger still checks that rule, at levels 6 and 7.
+
+Seen by reading, and not shown by a test:
+
+- A keeper obeys an erasure before it fetches what is new. If the only revision that is left repeats the erased bytes, and the network has lost them, so has the keeper.
+- An S3 listing also takes each key from its block.
+
+No history of an older release was replayed beyond those that the tests keep, and no keeper or watcher was run under faults.
+
 ## The problem
 
 Tests and the simulator try what their authors thought of. An attacker tries the rest.
