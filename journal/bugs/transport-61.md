@@ -12,6 +12,8 @@ Status: open. We tried two changes to the pacer, and kept neither.
 
 [Parities](../one-line.md#loss) now mend all but about one part in 500, so the marked test models a worse line than `home` has. In two runs since then, repair ended after 106 and 116 s, where 120 are allowed. That is too close to call the bug fixed.
 
+[A later trace](../turns.md#why-repair-is-slow) found that repair gets three quarters of an idle line, and half as much while readers use its sources. To fetch from more holders at once gained too little to keep.
+
 When such a run fails, the lab now waits for one more `settle`, and says whether repair ended then. Only that failure is let pass in `home`. A repair that is stuck still fails.
 
 **Cost.** A failed run whose load goes on until repair has ended takes up to one `settle` longer.
