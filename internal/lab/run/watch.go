@@ -17,7 +17,6 @@ import (
 	"lanternpost.org/lanternpost/internal/lab/load"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/lab/watch"
-	"lanternpost.org/lanternpost/internal/protocol/steward/ledger"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -176,7 +175,7 @@ func (r *runner) noteSchedule() {
 // lose tells the census of lost copies, and records those who are gone for good.
 func (r *runner) lose(peers []proof.Key, since time.Time) {
 	timing := &r.bed.Genesis.Timing // it counts from their last heartbeats
-	died := watch.Record{Event: watch.Died, Due: watch.At(time.Now().Add(ledger.StandInAfter(timing) - timing.Heartbeat.Std()))}
+	died := watch.Record{Event: watch.Died, Due: watch.At(time.Now().Add(timing.Silence.Std() - timing.Heartbeat.Std()))}
 	for _, id := range peers {
 		if r.injector.Duty(id) == census.Vacate {
 			died.IDs = append(died.IDs, id.Short())
