@@ -4,7 +4,7 @@
 
 ## The problem
 
-In the first run of 40,000 peers, [four things](where-the-time-goes.md) turned a short delay into more load, for everybody at the same moment. None shows in a small network, where there are few guides to ask, few peers to dial, and a directory of a few KB.
+In the first run of 40,000 peers, [four things](first-40000.md#the-hard-cases) turned a short delay into more load, for everybody at the same moment. None shows in a small network, where there are few guides to ask, few peers to dial, and a directory of a few KB.
 
 ## What we changed
 
@@ -41,3 +41,16 @@ One machine holds about 2,000 peers, and all four causes grow with the network. 
 
 We fix the rule beforehand. The run is void if over one machine in twenty is more than 70% busy during the load, counting what other tenants take, or if calls begin over 20 ms late at p99.
 Beside that we give one block the load that the busiest will have, 1,100 reads and 150 writes a second, since a tenth of the network cannot show whether it would sink the whole run.
+
+## What came of it
+
+These are **measured**, in one run each, and other changes came between the two. [The run itself](where-the-time-goes.md) was void, and did not answer the question of p99.
+
+| | before | now |
+|---|---|---|
+| connections to each steward in the founding of 40,000 | 41,000 to 51,000 | 7 to 39 |
+| live peers taken for silent in it | 3,443 | none |
+| the last founder heard of its seats, from the last enrolment | 22 s | 9 s |
+| live peers taken for silent among 4,000, after the stewards were paused for 3 s | 267 | none, in two runs |
+| a member's wait for its charter in the repair | 1.7 s at the median | 0.4 s in the mean |
+| callers that collapsed for good | all 24, at 500 routeless reads a second each | none of 28, at 107 and 430 by a gateway |

@@ -105,7 +105,7 @@ Between the two, distant peers began to [serve repair 64 KB at a time](calling-l
 We asked: **is a routeless reader's p99 among 40,000 peers within 200 ms, at 50 ms and 68,000 calls a second, and within 1.5 times that among 4,000 on equally busy machines?**
 One machine cannot tell. It holds about 1,000 peers, so each is met again and again, the directory is small, and the stewards idle. Only at full size is nearly every member a stranger to its reader, while 8,000 heartbeats a second and the evictions share the ledger.
 
-**We spent 980 core-hours, and did not get the answer.** [Another entry](earlier-scale.md#the-first-runs-with-the-shipped-timers) has what we did get, and [a third](where-the-time-goes.md) the next attempt.
+**We spent 980 core-hours, and did not get the answer.** [Another entry](earlier-scale.md#the-first-runs-with-the-shipped-timers) has what we did get, and [a third](first-40000.md) the next attempt.
 
 Preparing the run showed three faults in the lab's routeless readers, which had only ever met sixty peers.
 
