@@ -5,6 +5,7 @@ When a decision changes, its entry is rewritten. [The design](../docs/design.md)
 
 Many figures are from `753a175` or before it. That is the last commit before we stopped tuning for loopback, and began to judge changes by [slow and distant networks](yardstick.md).
 Many commits that entries name from after `7748687b` [no longer exist](lost-history.md).
+[One entry](level-7.md) has each target since then, with its figure.
 If you are new here, begin with [anchoring](anchoring.md), [release](release.md) and [gaps](gaps.md).
 
 | about | entries |
