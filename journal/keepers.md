@@ -27,6 +27,8 @@ An export used to replace a proof with whatever form the network showed. After a
 
 A keeper deletes files only for an order that is anchored. One that former members may have forged takes the revisions out of the index, and leaves them on the disk.
 
+At first it deleted before it fetched, to make room. But a prune repeats the newest bytes in a new revision, so if the network lost those just then, the keeper threw away the last copy. To fetch first would only have put that off by a round, or kept erased bytes for as long as anything was lost. It now copies the bytes to each surviving revision that repeats them, and then deletes.
+
 ## Not done
 
 `gateway --from`: the gateway's routes each take a client, and would need an interface between.

@@ -19,7 +19,7 @@ The tests that these changes replaced are as strict as before, with one exceptio
 
 Seen by reading, and not shown by a test:
 
-- A keeper obeys an erasure before it fetches what is new. If the only revision that is left repeats the erased bytes, and the network has lost them, so has the keeper.
+- A keeper obeyed an erasure before it fetched what was new. If the only revision that was left repeated the erased bytes, and the network had lost them, so had the keeper. That has since been [shown, and fixed](keepers.md#erasures).
 - An S3 listing also takes each key from its block.
 
 No history of an older release was replayed beyond those that the tests keep, and no keeper or watcher was run under faults.

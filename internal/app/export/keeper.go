@@ -15,6 +15,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -180,20 +181,46 @@ func (r *round) giveBack(ctx context.Context) {
 
 // obeyErasures removes the files of the revisions that have been erased, and counts those. An order that may have been forged removes none.
 func (e *Export) obeyErasures() (erased int, _ error) {
-	keptFrom := make(map[proof.BlockID]proof.Revision)
+	keptFrom, left := make(map[proof.BlockID]proof.Revision), make(map[proof.BlockID][]*client.Remnant)
 	for _, r := range slices.Concat(e.Blocks...) {
+		left[r.Ref().Block] = append(left[r.Ref().Block], r)
 		if from := r.Proof().Proposal.KeepFrom; r.Verdict() == proof.Anchored && from.After(keptFrom[r.Ref().Block]) {
 			keptFrom[r.Ref().Block] = from
 		}
 	}
 	files, err := os.ReadDir(e.Dir)
 	for _, file := range files {
-		extension := filepath.Ext(file.Name())
-		if block, revision, ok := parseStem(strings.TrimSuffix(file.Name(), extension)); ok && keptFrom[block].After(revision) {
-			if err = errors.Join(err, os.Remove(filepath.Join(e.Dir, file.Name()))); extension == ".proof" {
-				erased++
-			}
+		path, extension := filepath.Join(e.Dir, file.Name()), filepath.Ext(file.Name())
+		block, revision, ok := parseStem(strings.TrimSuffix(file.Name(), extension))
+		if !ok || !keptFrom[block].After(revision) {
+			continue
+		}
+		var failure error
+		if extension == ".bytes" {
+			failure = e.handDown(path, left[block])
+		}
+		if failure == nil {
+			failure = os.Remove(path)
+		}
+		if err = errors.Join(err, failure); extension == ".proof" {
+			erased++
 		}
 	}
 	return erased, err
+}
+
+// handDown gives an erased revision's bytes to the later ones that repeat them and lack them. The order of a prune is such a one, and these may be the last copy.
+func (e *Export) handDown(path string, later []*client.Remnant) error {
+	data, _ := readAtMost(path, proof.MaxBlockBytes) // what cannot be read is no copy
+	for _, r := range later {
+		p := &r.Proof().Proposal
+		if int(p.Size) != len(data) || p.CheckContent(data) != nil {
+			continue
+		} else if _, lacking := e.content(p); lacking == nil {
+			continue
+		} else if err := durable.WriteFile(e.path(r, ".bytes"), data, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
 }
