@@ -17,6 +17,7 @@ import (
 var (
 	siegeDays  = flag.Int("siege-days", 3, "how many days the attacks on one cohort last")
 	siegeSeeds = flag.Uint64("siege-seeds", 2, "how many networks are attacked")
+	handicap   = flag.Bool("siege-handicap", false, "also attack networks whose honest peers are crowded and busy")
 )
 
 const (
@@ -45,12 +46,15 @@ type siege struct {
 type disks struct {
 	honest []int64
 	gang   int64
+
+	// handicapped puts the honest peers with two ISPs, and has them always copying, so that every rule of seating prefers a gang's.
+	handicapped bool
 }
 
 var (
 	equalDisks = disks{honest: []int64{0}}
 	// Here too, a gang has a hundredth of all that is vouched for.
-	mixedDisks = disks{[]int64{50e9, 50e9, 50e9, 250e9, 1e12}, 280e9}
+	mixedDisks = disks{honest: []int64{50e9, 50e9, 50e9, 250e9, 1e12}, gang: 280e9}
 )
 
 // A gang is one attacker's identities. They all want seats in the target's cohort.
@@ -155,6 +159,10 @@ func (s *siege) newcomer(capacity int64) *peer {
 		offer.CapacityBytes = s.disks.honest[int(id[0])%len(s.disks.honest)]
 	}
 	s.enter(id, &record.Admission{Invitation: record.Invitation{Offer: offer, Inviter: s.inviter.Key(), Bearer: id}}, capacity)
+	if capacity == 0 && s.disks.handicapped {
+		s.relocate(s.peers[id], isp(id[1]%2))
+		s.peers[id].behind = []proof.Prefix{{Len: proof.MaxPrefixBits}}
+	}
 	return s.peers[id]
 }
 
@@ -257,6 +265,14 @@ func (g *gang) luckiest(s *siege) (target proof.BlockID) {
 func TestOnePercentOfThePeersCannotCaptureAChosenCohort(t *testing.T) { besiege(t, equalDisks) }
 
 func TestOnePercentOfTheCapacityCannotCaptureAChosenCohort(t *testing.T) { besiege(t, mixedDisks) }
+
+// Every cohort is concentrated here, which makes it three times as slow as those.
+func TestAGangThatIsIdleAndWellSpreadCannotCaptureAChosenCohort(t *testing.T) {
+	if !*handicap {
+		t.Skip("give -siege-handicap to run it")
+	}
+	besiege(t, disks{honest: []int64{0}, handicapped: true})
+}
 
 func besiege(t *testing.T, disks disks) {
 	slow.Test(t)

@@ -205,16 +205,31 @@ func (a *auditor) auditState() {
 	if a.twin, err = Restore(a.g, snapshot); err != nil || a.twin.Status() != a.Status() {
 		a.t.Fatalf("restored %+v from %+v: %v", a.twin, a.Status(), err)
 	}
+	for _, p := range a.roll { // a snapshot leaves these out
+		if q := a.twin.peers[p.ID]; p.load != q.load || p.bareSeats != q.bareSeats || len(p.seats) != len(q.seats) {
+			a.t.Fatalf("a peer has %+v, and once restored %+v", a.Share(p.ID), a.twin.Share(p.ID))
+		}
+	}
 }
 
 func TestInvariantsHoldThroughChaosAndItEnds(t *testing.T) {
 	slow.EvenIfShort(t)
-	for seed := range *seeds {
+	liveThroughChaos(t, *seeds, proof.LocalTiming().Silence, proof.Duration(4*time.Hour))
+}
+
+// The local timing's Silence is too short for them.
+func TestInvariantsHoldThroughChaosWithEarlyStandIns(t *testing.T) {
+	slow.Test(t)
+	liveThroughChaos(t, *seeds/2, proof.Duration(2*time.Minute), proof.Duration(30*time.Minute))
+}
+
+func liveThroughChaos(t *testing.T, seeds uint64, silence, tenure proof.Duration) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			dice := rand.New(rand.NewPCG(seed, 0))
 			n := newNetwork(t, 7+dice.IntN(8), func(g *proof.Genesis) {
-				g.SeatsPerPeer, g.Timing.Tenure = 4, proof.Duration(4*time.Hour)
+				g.SeatsPerPeer, g.Timing.Silence, g.Timing.Tenure = 4, silence, tenure
 				if seed%3 == 0 {
 					g.Threshold, g.CohortSize = 3, 4
 				}
