@@ -57,4 +57,14 @@ These are **simulated**, one run each, by `lanternlab year --peers 312 --hours 2
 Loss goes by n, and gaps by n − t, since a gap opens when fewer than t members hand over. Under ten gaps takes six members to spare. With at most 16, that leaves a threshold of 10, whose quorums overlap in only four.
 So 10 of 16 meets the targets at a price in freshness: it is a little safer than 5 of 7 against 1% of liars who collude, and less safe against 10%. A network that fears those more than gaps should take 11 of 16.
 
-**Not built.** Signers that hold no bytes would save most of the disk, but t acknowledgements would no longer be t copies. And a running network cannot change its size, since both verifiers take it from the genesis.
+### On real peers
+
+These ran on busy cores, so they say nothing of speed.
+
+- A network of 18 was founded at 10 of 16 by the manual's commands, with the local timing and one cohort. Six peers were killed at once. It returned the block, saved another revision, and opened no gap.
+- `smoke` with 24 peers at 10 of 16, with liars, three deaths, a leaver and a restart, broke no promise and restored all 505 lost copies. It was overloaded, and refused 2% of its reads and 13% of its writes. Most of its calls were to cohorts that were over f, so it is weak evidence for the promises that need f.
+- The simulator, patched to 10 of 16, found no violation in 96 seeds, after which our time ran out. Its lying proxy also had to be patched, since it sends each head twice, and 32 cannot be encoded.
+
+### Not built
+
+Signers that hold no bytes would save most of the disk, but t acknowledgements would no longer be t copies. And a running network cannot change its size, since both verifiers take it from the genesis.

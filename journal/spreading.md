@@ -36,6 +36,10 @@ The last row misses the hour. Three seats of 16 are 19%, so the other peers carr
 - **Be preferred where the honest crowd together,** but only among a cohort's candidates, which no address changes. The bounds on [capture](seating.md) already allow it every seat for which it is one.
 - **Move in beside two honest members, to have one of them unseated.** The one that came last goes, so it loses its own seat.
 
+We repeated the sieges of [seating](seating.md), for three days with two seeds, and added one in which all honest peers share two ranges and always claim to be copying (`-siege-handicap`).
+No gang with a given target passed f in any. One that chose its target after seeing its lots had three seats of seven, as before. The whole year was not repeated.
+A network in which every cohort is concentrated costs the ledger about three times the processor time (**measured**, once), since each review looks for a move.
+
 A peer that returns has its seats back whatever its region, and is moved later if need be. Otherwise a sleeper's stand-in would have to copy everything.
 
 ## What is not solved

@@ -21,6 +21,7 @@ These are **simulated**, one run each, by `lanternlab year --cohort-size 7 --dis
 | **a** and **b:** one that must copy at once counts as a loss to its cohort | 50; 1,340,000 | 325,000; 350 | 92.5% | 22, 94 | 2.79 |
 | heirs ranked by what they say that they are copying, alone | 53; 962,000 | 741,000; 6,800 | 99.96% | 22, 42 | 3.03 |
 | **c.** the same, plus the seats that they have had no time to report, and their bare ones, alone | 51; 850,000 | 739,000; 6,200 | 100% | 22, 22 | 3.06 |
+| **c** and **d**, alone | 114; 1,400,000 | 737,000; 6,400 | 100% | 22, 22 | 2.74 |
 | **a, b, c** | 12; 523,000 | 326,000; 470 | 100% | 13, 22 | 3.16 |
 | **a, b, c** and **d:** no shedding amid vacancies. This ships. | 76; 1,060,000 | 325,000; 350 | 100% | 13, 22 | 2.78 |
 
@@ -41,6 +42,15 @@ A newcomer there needs five hours to copy its share, and lives for twenty. So ei
 - **A liar can say that it is never behind.** It then has its share sooner than an honest newcomer, and at most a third more. It wins only seats for which it is a candidate, so the bounds on [capture](seating.md) stand.
 - **The ledger's time is the same.** With 40,000 peers, founding took 4.4 s of processor time against 5.9, and 20,000 deaths 48 s against 51 (**measured**, once each, on busy cores).
 
+In [a volunteer's life](life.md), with the shipped peers, sleepers and liars (**simulated**, one run each, with all four changes together; neither broke a promise):
+
+| `lanternlab life --days 1 --peers 40` | charters | bytes moved for each lost | writes saved | reads unconfirmed or missed |
+|---|---|---|---|---|
+| before | 1,358 | 1.22 | 99.68% | 1.48% |
+| after | 1,607 | 1.26 | 99.82% | 0.64% |
+
+That is at 5% of departures an hour. A pair at 5% a day, where sleepers matter most, did not finish.
+
 ## Options that we did not take
 
 - **A Silence of 40 s in the genesis.** Networks that exist would not get it, every reboot would start copying, and spare copies and audits go by the same timer.
@@ -51,3 +61,4 @@ A newcomer there needs five hours to copy its share, and lives for twenty. So ei
 - **A member could outstay its tenure by going silent now and then.** A seat that was given back counted as newly filled, and newcomers are not rotated. That took an absence of ten minutes in every 25 before, and an existing test found it once 40 s were enough. From level 7 it is no newcomer.
 - **A stand-in cut short a term that was still opening,** so a liar could have begun a long handover anew. It now waits for the term to open, unless the cohort needs it.
 - **Two halves could merge on a replacement that was only planned.** While it waited for its turn, the review took the seat for filled, and the merged cohort had a member that one half had never seated. That half lost one holder early, and no handover was skipped. Three random runs in 60 met it. It is mended from level 7.
+- **A planned stand-in's tenure could be renewed,** which wrote it into the present term's seats, so that a restored ledger differed. A reading of the code found that. The random runs had a Silence too short for early stand-ins, and now have both.
