@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -16,6 +17,7 @@ func offline() *Network {
 	return &Network{
 		config: Config{Genesis: &proof.Genesis{CohortSize: 7, Threshold: 5}},
 		reads:  flow.NewLimit(flow.ReadLimit), writes: flow.NewLimit(flow.WriteLimit), setbacks: new(flow.Counters),
+		quorum: new(quorum.Client),
 	}
 }
 
