@@ -24,12 +24,14 @@ type Draft struct {
 	Bid       proof.Bid // without a revision
 	Change    proof.Change
 	Signature proof.Signature // by the writer, on Digest
+	Turn      TurnRequest
 }
 
 func (m *Draft) Code(c *codec.Coder) {
 	m.Bid.Code(c)
 	m.Change.Code(c)
 	m.Signature.Code(c)
+	m.Turn.Code(c)
 }
 
 // Digest returns what the writer signs. It names the member, who therefore cannot replay the draft to others.
@@ -75,11 +77,55 @@ func (m *Supply) Code(c *codec.Coder) {
 type Gather struct {
 	Ref     proof.Ref // of the blank proposal
 	Stripes []Stripe
+	Turn    TurnRequest // heeded only with no stripes
 }
 
 func (m *Gather) Code(c *codec.Coder) {
 	m.Ref.Code(c)
 	codec.List(c, &m.Stripes, proof.MaxSigners)
+	m.Turn.Code(c)
+}
+
+// A Need says how much a write depends on one member.
+type Need uint8
+
+const (
+	NoNeed Need = iota // the writer asks for no turn
+	Spare              // the write may do without the member
+	Needed
+)
+
+// A TurnRequest asks a member when to send it all that it lacks of a draft.
+type TurnRequest struct {
+	Need Need
+	Trip time.Duration // the least round trip between the two; zero if the writer does not know
+}
+
+func (r *TurnRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Need)
+	codec.Uint(c, &r.Trip)
+	c.Require(r.Need <= Needed && r.Trip >= 0, "no such request for a turn")
+}
+
+const (
+	// LongestWait for a turn leaves a write most of the 10 s for which a client waits.
+	LongestWait = 4 * time.Second
+	// LongestPace is the time of a piece on the slowest line, 1 Mbit/s.
+	LongestPace = 600 * time.Millisecond
+)
+
+// A Turn answers a TurnRequest.
+type Turn struct {
+	Full bool          // the member gives none, since others are in line for as long as Wait
+	Wait time.Duration // from when the writer gets this until it sends the first piece
+	Pace time.Duration // between pieces; zero if they may all go at once
+}
+
+func (t *Turn) Code(c *codec.Coder) {
+	c.Bool(&t.Full)
+	codec.Uint(c, &t.Wait)
+	codec.Uint(c, &t.Pace)
+	c.Require(t.Wait >= 0 && t.Wait <= LongestWait && t.Pace >= 0 && t.Pace <= LongestPace, "no turn is that slow")
 }
 
 // A Stripe is some pieces, and the member that has them.
@@ -111,6 +157,7 @@ type Staged struct {
 	Refused PieceSet // in reply to a Gather: those whose sources said that they were busy
 
 	Backlog uint32 // how many pieces it is waiting for, of all writes
+	Turn    Turn   // if one was asked for
 
 	// The rest is set only in reply to a Draft.
 	Standing
@@ -125,6 +172,7 @@ func (m *Staged) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Pace)
 	codec.Uint(c, &m.Queue)
 	codec.Uint(c, &m.Backlog)
+	m.Turn.Code(c)
 	c.Require(m.Pace >= 0 && m.Pace <= time.Hour && m.Queue >= 0 && m.Queue <= time.Hour, "no uplink is that slow")
 }
 

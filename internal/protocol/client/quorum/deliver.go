@@ -25,11 +25,14 @@ func (w *write) chooseInline() {
 	if w.inline = !upload.InPieces(w.Change.Size); w.inline {
 		return
 	}
-	members := w.route.Charter.Members
-	trip := upload.MedianTrip(w.peers, len(members), func(i int) proof.Key { return members[i].ID })
-	if w.inline = !w.Bulk && w.line.Inlines(w.link.Now(), w.Change.Size, len(members), trip); w.inline && w.Progress.Direct != nil {
+	if w.inline = !w.Bulk && w.line.Inlines(w.link.Now(), w.Change.Size, len(w.route.Charter.Members), w.medianTrip()); w.inline && w.Progress.Direct != nil {
 		w.Progress.Direct()
 	}
+}
+
+func (w *write) medianTrip() time.Duration {
+	members := w.route.Charter.Members
+	return upload.MedianTrip(w.peers, len(members), func(i int) proof.Key { return members[i].ID })
 }
 
 // deliver returns once t members have a change's bytes or are about to, if those are too long to go with its proposal.
@@ -61,6 +64,7 @@ func (w *write) announce(change *proof.Change, bytes []byte) error {
 	err := w.canvass(func(seat int) wire.Message {
 		if seat == 0 {
 			w.upload.Restart()
+			w.upload.Choose(w.medianTrip())
 		}
 		signed := draft
 		signed.Signature = w.Writer.Sign(draft.Digest(w.route.Charter.Members[seat].ID))

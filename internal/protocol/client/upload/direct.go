@@ -11,12 +11,26 @@ import (
 
 // This file is for a writer whose line has room for a copy to every member. The members' uplinks are then left to readers.
 
+// Choose decides, before the drafts are sent, whether they are to ask for turns. The trip is that to the median member.
+func (u *Upload) Choose(trip time.Duration) {
+	if !u.direct && !u.saved {
+		u.choose(trip)
+	}
+}
+
 // isDirect reports whether the writer supplies every member itself. Once it does, it goes on doing so.
 func (u *Upload) isDirect() bool {
-	if u.direct || u.saved || len(u.members) == 0 {
-		return u.direct
+	if !u.direct && len(u.members) > 0 {
+		u.Choose(MedianTrip(u.peers, len(u.members), func(i int) proof.Key { return u.members[i].ID }))
+		for _, m := range u.members { // it is too late to ask, and the upload has lost round trips already
+			m.turn.given = u.direct
+		}
 	}
-	trip, ownRate := MedianTrip(u.peers, len(u.members), func(i int) proof.Key { return u.members[i].ID }), 0.0
+	return u.direct
+}
+
+func (u *Upload) choose(trip time.Duration) {
+	ownRate := 0.0
 	// The pieces of a short upload reach too few members to teach the line anything. A liar that
 	// acknowledges them early gains little, since it cannot seem to be nearer than its fellows.
 	if u.all.Len() <= u.genesis.Faults() && !u.first.doneAt.IsZero() {
@@ -28,7 +42,6 @@ func (u *Upload) isDirect() bool {
 			u.Direct()
 		}
 	}
-	return u.direct
 }
 
 // MedianTrip returns the least round trip to the median of so many members.
@@ -41,14 +54,14 @@ func MedianTrip(peers *flow.Peers, members int, id func(int) proof.Key) time.Dur
 	return trips[members/2]
 }
 
-// lead is called once the drafts have been sent. If the line has room, the bytes follow them at once.
+// lead is called once the drafts have been sent. If the line has room, a block of one piece follows them at once.
 func (u *Upload) lead() {
-	if !u.first.since.IsZero() || !u.isDirect() {
+	if !u.first.since.IsZero() || !u.direct || u.all.Len() > 1 {
 		return
 	}
 	for _, m := range u.members {
-		if _, keepsUp := u.room(m); m.state == drafted && keepsUp {
-			u.supplyRest(m)
+		if m.state == drafted {
+			u.deliver(m)
 		}
 	}
 }
@@ -59,42 +72,12 @@ func (u *Upload) OnTheirWay() bool {
 	return u.direct && u.rounds == 1 && u.count(func(m *member) bool { return m.state >= willing && m.has|m.supplying == u.all }) >= u.genesis.Threshold
 }
 
-// supplyRest sends a member all that it lacks.
-func (u *Upload) supplyRest(m *member) {
-	lacking := u.all &^ (m.has | m.supplying)
-	if lacking != u.all {
-		for index := range lacking.All() {
-			u.supply(m, index)
-		}
-		return
-	}
+// deliver sends a member all the bytes in one request.
+func (u *Upload) deliver(m *member) {
+	request := &wire.Deliver{Draft: *m.draft, Bytes: u.bytes}
+	request.Draft.Turn = wire.TurnRequest{}
 	u.noteSupply(m, u.all)
-	m.wholeAt = u.Now()
-	u.line.sending(m.ID, parcel{m.wholeAt, len(u.bytes)})
-	u.send(m, &wire.Deliver{Draft: *m.draft, Bytes: u.bytes}, deliverTimeout)
-}
-
-// settle notes that a member's whole copy is no longer awaited.
-func (u *Upload) settle(m *member) {
-	if m.wholeAt.IsZero() {
-		return
-	}
-	var lag time.Duration
-	if u.usualCopy > 0 {
-		lag = u.Now().Sub(m.wholeAt) - 2*u.usualCopy
-	} else if u.count(func(m *member) bool { return m.has == u.all }) >= u.genesis.CohortSize/2 {
-		u.usualCopy = u.Now().Sub(m.wholeAt)
-	}
-	u.line.settle(u.Now(), m.ID, parcel{m.wholeAt, len(u.bytes)}, lag)
-	m.wholeAt = time.Time{}
-}
-
-// room is [Line.room] for this upload. A single piece adds too little to be worth holding back.
-func (u *Upload) room(m *member) (ifNeeded, anyway bool) {
-	if u.all.Len() == 1 || m.has|m.supplying != 0 {
-		return true, true
-	}
-	return u.line.room(u.Now(), m.ID)
+	u.send(m, request, deliverTimeout)
 }
 
 // measure tells the line that some of our pieces have reached a member. Liars can acknowledge what has yet
@@ -125,8 +108,5 @@ func (u *Upload) unload() {
 // Close must be called when the upload is no longer used.
 func (u *Upload) Close() {
 	u.unload()
-	for _, m := range u.members {
-		u.settle(m)
-	}
 	u.Restart() // so that it sends nothing more, though it may go on serving as a link
 }

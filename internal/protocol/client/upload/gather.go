@@ -36,7 +36,11 @@ func (s *Stage) Gather(link rpc.Link, from proof.Key, r *wire.Gather) (*wire.Sta
 		if wanted&^has == 0 {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			return &wire.Staged{Pieces: has, Refused: refused, Backlog: s.backlog()}, nil
+			reply := &wire.Staged{Pieces: has, Refused: refused, Backlog: s.backlog()}
+			if len(r.Stripes) == 0 {
+				reply.Turn = s.book(from, g.draft, r.Turn)
+			}
+			return reply, nil
 		}
 		a, ok := link.Next(movedAt.Add(patience))
 		if !ok {

@@ -4,9 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/wire"
-	"lanternpost.org/lanternpost/proof"
 )
 
 const (
@@ -50,7 +48,6 @@ type Line struct {
 	affordedAt time.Time // when the queue was last short enough for a bid
 
 	relayed time.Duration // how long members have lately taken to pass a block on
-	lanes   *recent.Map[proof.Key, *lane]
 }
 
 // A mark counts the bytes that have both left and arrived since some time. They show a rate that the line can reach at least.

@@ -58,30 +58,6 @@ func TestOnlyALineWithRoomToSpareCarriesEveryCopy(t *testing.T) {
 	}
 }
 
-func TestASlowMemberIsSentOneCopyAtATimeAndForAWhileOnlyIfItIsNeeded(t *testing.T) {
-	var l Line
-	now, member := time.Unix(1e9, 0), proof.Key{1}
-	expect := func(when string, ifNeeded, anyway bool) {
-		t.Helper()
-		if a, b := l.room(now, member); a != ifNeeded || b != anyway {
-			t.Errorf("%s: it has room if needed: %v, and anyway: %v", when, a, b)
-		}
-	}
-	first := parcel{now, proof.MaxBlockBytes}
-	l.sending(member, first)
-	expect("with a copy on its way", true, true)
-	now = now.Add(2 * time.Second)
-	expect("with that overdue", false, false)
-	l.settle(now, member, first, time.Second)
-	expect("once it has come", true, false)
-	second := parcel{now, proof.MaxBlockBytes}
-	l.sending(member, second)
-	expect("with the next on its way", false, false)
-	l.settle(now, member, second, 0)
-	now = now.Add(restFactor * time.Second)
-	expect("after its rest", true, true)
-}
-
 func TestABurstMayQueueOnALineThatHasHadRoomButNotForLong(t *testing.T) {
 	var l Line
 	now, b := time.Unix(1e9, 0), bid{size: 1e6, further: 5e6, trip: 50 * time.Millisecond}

@@ -14,15 +14,12 @@ import (
 
 // plan sends the orders and the pieces that are called for now.
 func (u *Upload) plan() {
+	if u.isDirect() {
+		return
+	}
 	u.countIn()
 	members := slices.DeleteFunc(slices.Clone(u.members), func(m *member) bool { return m.state != taking })
 	if len(members) == 0 {
-		return
-	}
-	if u.isDirect() {
-		for _, m := range members {
-			u.supplyRest(m)
-		}
 		return
 	}
 	// Among equals the earlier is chosen, so each block starts from another seat.
@@ -54,31 +51,20 @@ func (u *Upload) countIn() {
 	able := slices.DeleteFunc(slices.Clone(u.members), func(m *member) bool { return m.state < willing })
 	slices.SortStableFunc(able, func(a, b *member) int { return cmp.Compare(a.backlog, b.backlog) })
 	for _, m := range able {
-		if _, keepsUp := u.room(m); keepsUp && m.backlog <= 2*able[(len(able)-1)/2].backlog+wire.MaxPieces/2 {
+		if m.backlog <= 2*able[(len(able)-1)/2].backlog+wire.MaxPieces/2 {
 			m.state = taking
 		}
 	}
-	// Those who take part may be lying, so a write that is taking long needs more of them.
-	wanted := u.genesis.Threshold + u.looks/(longestLooks/2) - u.count(func(m *member) bool {
-		return m.state == taking || m.state == drafted && m.supplying != 0 && u.Now().Before(u.heardBy)
-	})
-	inLine := false
+	wanted := u.wanted() - u.count(func(m *member) bool { return m.state == taking })
 	for _, m := range able {
-		switch hasRoom, _ := u.room(m); {
-		case m.state == taking || wanted <= 0 || u.saved:
-		case !hasRoom:
-			inLine = true
-		case m.backlog <= deepBacklog || u.looks >= longestLooks:
+		if m.state != taking && wanted > 0 && !u.saved && (m.backlog <= deepBacklog || u.looks >= longestLooks) {
 			m.state, wanted = taking, wanted-1
 		}
 	}
-	if inLine && wanted > 0 { // behind copies of our own, which would time out if they did not move
-		u.moved()
-	}
-	if u.count(func(m *member) bool { return m.state == willing }) > 0 { // nothing tells an upload when another has made room
-		u.planAt = u.Now().Add(patience / 10)
-	}
 }
+
+// wanted returns how many members must take part. Those who do may be lying, so a write that is taking long needs more of them.
+func (u *Upload) wanted() int { return u.genesis.Threshold + u.looks/(longestLooks/2) }
 
 type planner struct {
 	*Upload

@@ -9,6 +9,7 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/common/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -42,6 +43,8 @@ type StageConfig struct {
 	Complete func(p *proof.Proof, bytes []byte)
 	// Uplink, if set, returns the bytes a second that the peer can send, or zero, and the bytes that are waiting to be sent.
 	Uplink func() (bytesPerSecond float64, waiting int)
+	// Downlink, if set, is shared with repair.
+	Downlink *flow.Downlink
 }
 
 // A Stage is a member's side of uploads. It keeps the pieces of drafts in memory until they are voted on,
@@ -68,6 +71,7 @@ type draft struct {
 	content *sharedBuffer          // all the pieces in one, if they came so
 	arrived chan struct{}          // is closed once the draft is whole
 	awaited bool                   // a proposal has waited for that
+	direct  bool                   // its writer has asked for a turn, and so supplies every member itself
 
 	proofs   []*proof.Proof // that are stored without these bytes
 	provenAt time.Time      // when the last of those came
@@ -76,6 +80,11 @@ type draft struct {
 }
 
 func (d *draft) whole() bool { return d.has == wire.FirstPieces(piece.Count(d.blank.Size)) }
+
+// lacking returns about how many bytes have yet to come.
+func (d *draft) lacking() int {
+	return (piece.Count(d.blank.Size) - d.has.Len()) * wire.PieceBytes
+}
 
 // borrow reports whether the draft is whole. If so, the caller must call lend once. It needs the stage's lock.
 func (d *draft) borrow() bool {
@@ -126,6 +135,9 @@ func (d *draft) isFor(r proof.Revision) bool {
 
 // NewStage returns an empty stage.
 func NewStage(c StageConfig) *Stage {
+	if c.Downlink == nil {
+		c.Downlink = new(flow.Downlink)
+	}
 	return &Stage{StageConfig: c}
 }
 
@@ -161,6 +173,7 @@ func (s *Stage) Open(from proof.Key, r *wire.Draft) (*wire.Staged, error) {
 		d.writers = append(d.writers[max(len(d.writers)-proof.MaxSigners, 0):], from)
 	}
 	d.proven, reply.Pieces, reply.Backlog = false, d.has, s.backlog()
+	reply.Turn = s.book(from, d, r.Turn)
 	return reply, nil
 }
 
@@ -236,6 +249,7 @@ func (s *Stage) fill(d *draft, add func()) wire.PieceSet {
 		if add(); d.whole() {
 			close(d.arrived)
 		}
+		s.Downlink.Arrived(s.Now(), d.ref, d.lacking())
 	}
 	has, waiting := d.has, []*proof.Proof(nil)
 	if d.usedAt = s.Now(); d.whole() && len(d.proofs) > 0 {
@@ -362,6 +376,15 @@ func (s *Stage) find(ref proof.Ref) *draft {
 	return nil
 }
 
+// book answers a writer's request for a turn, if it has made one.
+func (s *Stage) book(from proof.Key, d *draft, r wire.TurnRequest) wire.Turn {
+	if r.Need == wire.NoNeed || d.whole() {
+		return wire.Turn{}
+	}
+	d.direct = true
+	return s.Downlink.Book(s.Now(), flow.Copy{Sender: from, Collection: d.blank.Collection, Ref: d.ref, Bytes: d.lacking()}, r)
+}
+
 func (s *Stage) backlog() (pieces uint32) {
 	for _, g := range s.gatherings {
 		pieces += uint32(g.wanted.Len())
@@ -396,7 +419,7 @@ func (s *Stage) makeRoom(blank *proof.Proposal) bool {
 
 // dropIfSpent drops a proven draft that came whole from its only writer, since no fellow will ask for that.
 func (s *Stage) dropIfSpent(d *draft) {
-	if d.proven && d.content != nil && len(d.writers) == 1 {
+	if d.proven && (d.content != nil || d.direct && d.whole()) && len(d.writers) == 1 {
 		s.drop(d)
 	}
 }

@@ -1,6 +1,7 @@
 // Package upload gets the bytes of a large write to a cohort.
 //
-// The writer announces the write with a draft. If its [Line] has room, it sends every member a whole copy. Otherwise
+// The writer announces the write with a draft. If its [Line] has room, it sends every member a whole copy, in
+// the turn that the member gives it. Otherwise
 // it sends each byte once: it deals the pieces among the members that answer, and tells each member to gather the others
 // from its fellows. The proposal carries no bytes. So a writer that loses a race, or whose term ends, uploads nothing again.
 //
@@ -77,7 +78,6 @@ type Upload struct {
 	first         firstCopy
 	direct        bool          // see isDirect
 	load          int           // what it has added to the line's
-	usualCopy     time.Duration // how long the median member took over a whole copy, once that is known
 	credited      int           // the bytes that it has told the line of
 	rounds        int           // of drafts
 	refusal       error         // the latest
@@ -116,10 +116,10 @@ type member struct {
 	supplying   wire.PieceSet // on their way from us
 	gathering   wire.PieceSet // on their way from its fellows
 	received    int           // the bytes from us that it has acknowledged
-	wholeAt     time.Time     // when it was sent a whole copy, if that is unanswered
-	awaitedFrom time.Time     // since when some of ours have been on their way to it
-	late        bool          // it is taking far longer than the others to receive ours
-	polled      bool          // a question about its progress is unanswered
+	turn        turn
+	awaitedFrom time.Time // since when some of ours have been on their way to it
+	late        bool      // it is taking far longer than the others to receive ours
+	polled      bool      // a question about its progress is unanswered
 
 	failed   map[*member]wire.PieceSet // what it could not get from each fellow
 	putOff   [wire.MaxPieces]int       // how often a fellow was too busy to give it each piece
@@ -155,9 +155,9 @@ func (u *Upload) Of(change *proof.Change) bool { return u.blank.Content == chang
 // Restart is called before drafts are sent through the upload. Only the members that answer those take part from then on.
 func (u *Upload) Restart() {
 	for _, m := range u.members {
-		m.state, m.draft, m.recalled = out, nil, 0
+		m.state, m.draft, m.recalled, m.turn = out, nil, 0, turn{}
 	}
-	u.looks, u.usual, u.rounds = 0, 0, u.rounds+1
+	u.looks, u.usual, u.rounds, u.supplyTimeout = 0, 0, u.rounds+1, deliverTimeout
 	u.beganAt, u.movedAt, u.planAt, u.lookAt = u.Now(), u.Now(), time.Time{}, time.Time{}
 }
 
@@ -168,7 +168,7 @@ func (u *Upload) Start() {
 	u.planSoon()
 }
 
-// Finish goes on until every member has the bytes, for as long again as the write has taken and a little more.
+// Finish goes on until every member has the bytes, for as long again as the write has taken and a little more, or until its turns end.
 // Whatever a member lacks then, it fetches whole by repair. It closes the upload.
 func (u *Upload) Finish() {
 	defer u.Close()
@@ -178,6 +178,9 @@ func (u *Upload) Finish() {
 	u.unload()
 	until := u.Now().Add(u.Now().Sub(u.beganAt) + 2*patience)
 	for u.count(func(m *member) bool { return (m.state != willing || u.direct) && u.Expects(m.ID) }) > 0 {
+		if end := u.lastTurnEnds().Add(patience); end.After(until) { // or a turn would be wasted
+			until = end
+		}
 		if _, ok := u.Next(until); !ok {
 			return
 		}
@@ -211,10 +214,12 @@ func (u *Upload) Ask(to proof.Contact, request wire.Message, timeout time.Durati
 		}
 		if !slices.Equal(m.Addrs, to.Addrs) { // what is on its way may have gone to a false address
 			maps.DeleteFunc(u.requests, func(_ wire.Message, asked *member) bool { return asked == m })
-			u.settle(m)
 			m.supplying, m.gathering, m.polled = 0, 0, false
 		}
 		m.Contact, m.state, m.draft, u.requests[request] = to, drafted, draft, m
+		if u.needsTurn(m) {
+			draft.Turn = u.request(m, wire.Spare)
+		}
 	}
 	u.Link.Ask(to, request, timeout)
 	if rpc.Is[*wire.Draft](request) && u.count(func(m *member) bool { return m.draft != nil }) == u.genesis.CohortSize {
@@ -225,8 +230,7 @@ func (u *Upload) Ask(to proof.Contact, request wire.Message, timeout time.Durati
 // Next implements [rpc.Link]. It returns the answers to the upload's own requests too.
 func (u *Upload) Next(until time.Time) (rpc.Answer, bool) {
 	for {
-		u.pursue()
-		wake := gather.Sooner(u.planAt, u.lookAt)
+		wake := u.pursue()
 		if wake.IsZero() || until.Before(wake) {
 			wake = until
 		}
@@ -241,7 +245,8 @@ func (u *Upload) Next(until time.Time) (rpc.Answer, bool) {
 	}
 }
 
-func (u *Upload) pursue() {
+// pursue returns when to call it again if no answer comes, or zero.
+func (u *Upload) pursue() time.Time {
 	now := u.Now()
 	if !u.lookAt.IsZero() && !now.Before(u.lookAt) {
 		u.looks++
@@ -255,6 +260,7 @@ func (u *Upload) pursue() {
 			u.usual = now.Sub(u.beganAt)
 		}
 	}
+	return gather.Sooner(u.useTurns(), gather.Sooner(u.planAt, u.lookAt))
 }
 
 // planSoon lets the news that is about to come join this news, so that one order to each member covers it all.
@@ -274,12 +280,15 @@ func (m *member) awaited() bool { return m.state == taking && m.supplying != 0 &
 
 // look finds the members that are late in receiving our pieces, and asks those that are gathering or behind how far they have got.
 func (u *Upload) look() {
+	if u.waitsForTurns() {
+		u.moved()
+	}
 	for _, m := range u.members {
 		if u.isLate(m) {
 			m.late = true
 			u.peers.Shun(m.ID, u.Now())
 		}
-		if (m.state == willing && !u.saved || m.state == taking && m.gathering != 0) && !m.polled {
+		if (m.state == willing && !u.saved && !u.direct || m.state == taking && m.gathering != 0) && !m.polled {
 			m.polled = true
 			u.send(m, &wire.Gather{Ref: u.ref}, 2*patience)
 		}
@@ -332,17 +341,15 @@ func (u *Upload) take(a rpc.Answer) {
 	}
 	if r, ok := a.Request.(*wire.Gather); ok && len(r.Stripes) == 0 && errors.Is(a.Err, rpc.ErrUnreachable) {
 		m.polled = false // a full line loses many packets
+		u.missTurn(m, r.Turn.Need)
 		return
 	}
 	staged, err := rpc.As[*wire.Staged](a)
-	if rpc.Is[*wire.Deliver](a.Request) {
-		u.settle(m)
-	}
 	if r, ok := a.Request.(*wire.Draft); ok && r != m.draft && (err != nil || m.draft == nil || m.state >= willing) {
 		return // a recall, or the draft of an earlier round, can only bring in a member that has a seat
 	}
 	if err != nil {
-		m.state, u.refusal, staged = out, a.Err, new(wire.Staged)
+		m.state, m.turn, u.refusal, staged = out, turn{}, a.Err, new(wire.Staged)
 	}
 	if done, _ := u.Done(); !done && !u.first.doneAt.IsZero() {
 		u.gatheringTook = u.Now().Sub(u.first.doneAt)
@@ -357,6 +364,7 @@ func (u *Upload) take(a rpc.Answer) {
 		if err == nil {
 			m.state, m.failed = willing, nil
 			m.pace, m.queue, m.backlog = staged.Pace, staged.Queue, int(min(staged.Backlog, math.MaxUint16))
+			u.takeTurn(m, r.Turn.Need, staged.Turn)
 		}
 	case *wire.Deliver:
 		if m.supplying = 0; m.has == u.all {
@@ -375,6 +383,7 @@ func (u *Upload) take(a rpc.Answer) {
 		if len(r.Stripes) == 0 {
 			m.polled = false
 			if m.state == willing {
+				u.takeTurn(m, r.Turn.Need, staged.Turn)
 				m.backlog = int(min(staged.Backlog, math.MaxUint16))
 			}
 		}
