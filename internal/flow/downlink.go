@@ -36,13 +36,6 @@ const (
 	probeShare, probeMemory = 0.8, 10 * time.Minute
 )
 
-const (
-	// turnShare of the uplink's rate, with the packets' headers, is nine tenths of a line that is as fast each way.
-	turnShare = 0.93
-	// repairShare of the downlink is repair's while it has any use for it, whatever writers want.
-	repairShare = 0.25
-)
-
 // A Downlink gives writers turns on a peer's line, so that their copies do not overlap. Those that do make a queue in the router,
 // which every reader's request must wait behind. It takes the line to be as fast as the uplink, until a probe shows more.
 // While nothing is known of the uplink, no readers are using it, and turns only bound what each writer has on its way.
@@ -55,7 +48,6 @@ type Downlink struct {
 	mu       sync.Mutex
 	turns    []*turn // that are unfinished
 	conduct  *recent.Map[proof.Key, *conduct]
-	repair   DecayingSum // the bytes that repair has asked for in about a second
 	sent     DecayingSum // the uplink's highest rate
 	probed   DecayingSum // the highest speed
 	probeAt  time.Time
@@ -94,7 +86,6 @@ func (d *Downlink) Book(now time.Time, c Copy, ask wire.TurnRequest) wire.Turn {
 	if ask.Need == wire.Needed {
 		longest = wire.LongestWait
 	}
-	rate -= min(d.repair.Value(now, time.Second), repairShare*rate)
 	wait := d.wait(now, earliest, c)
 	// A line may be slower than it seems, so a sender's turns must also be ending.
 	owed, first := 0, true
@@ -140,15 +131,6 @@ func (d *Downlink) Arrived(now time.Time, ref proof.Ref, lacking int) {
 	d.turns = slices.DeleteFunc(d.turns, func(t *turn) bool { return t.lacking == 0 })
 }
 
-// Repairs notes that repair has asked for so many bytes. It returns how long it must wait before it asks for more, which keeps it to its share while writers have turns.
-func (d *Downlink) Repairs(now time.Time, bytes int) time.Duration {
-	uplink := d.uplink()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.repair = d.repair.Plus(now, time.Second, float64(bytes), math.Inf(1))
-	return min(d.wait(now, now, Copy{}), timeOf(bytes, repairShare*d.rate(now, uplink)))
-}
-
 func (d *Downlink) uplink() float64 {
 	if d.Uplink == nil {
 		return 0
@@ -168,7 +150,7 @@ func (d *Downlink) rate(now time.Time, uplink float64) float64 {
 	if uplink > 0 {
 		uplink = d.sent.sum
 	}
-	return max(turnShare*cmp.Or(uplink, UsualUplink), probeShare*d.probed.Value(now, probeMemory))
+	return max(cmp.Or(uplink, UsualUplink), probeShare*d.probed.Value(now, probeMemory))
 }
 
 // wait returns the time that is left, from some moment on, of the turns that a copy must wait for.

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -20,7 +19,7 @@ const blockTurn = 400 * time.Millisecond
 
 func newMember() *member {
 	m := &member{now: noon}
-	m.Uplink, m.probeAt = func() float64 { return proof.MaxBlockBytes / blockTurn.Seconds() / turnShare }, noon.Add(time.Hour)
+	m.Uplink, m.probeAt = func() float64 { return proof.MaxBlockBytes / blockTurn.Seconds() }, noon.Add(time.Hour)
 	return m
 }
 
@@ -131,38 +130,5 @@ func TestProbesFindADownlinkThatIsFasterThanTheUplinkAndAreRareOtherwise(t *test
 		if share := float64(blockTurn*9/10/faster) / float64(last.Pace*wire.MaxPieces); share < 0.6 || share > 0.91 || probes > 10 {
 			t.Errorf("on a line %d times as fast, turns take %.2f of it, after %d probes", faster, share, probes)
 		}
-	}
-}
-
-func TestRepairAndWritersEachKeepTheirShareOfALineThatBothWouldFill(t *testing.T) {
-	m := newMember()
-	if wait := m.Repairs(m.now, PartBytes); wait != 0 {
-		t.Errorf("with no writers, repair waits for %v", wait)
-	}
-	type booked struct {
-		Copy
-		at   time.Time
-		pace time.Duration
-	}
-	var turns []booked
-	repaired, written, next := 0, 0, noon
-	for _, m.now = range ticks {
-		if len(turns) < 3 {
-			c, turn := m.book(1, 0, wire.Needed)
-			turns = append(turns, booked{c, m.now.Add(turn.Wait + turn.Pace), turn.Pace})
-		}
-		if first := &turns[0]; !m.now.Before(first.at) {
-			first.Bytes, first.at, written = first.Bytes-wire.PieceBytes, first.at.Add(first.pace), written+wire.PieceBytes
-			if m.Arrived(m.now, first.Ref, first.Bytes); first.Bytes == 0 {
-				turns = turns[1:]
-			}
-		}
-		if !m.now.Before(next) {
-			repaired, next = repaired+PartBytes, m.now.Add(m.Repairs(m.now, PartBytes))
-		}
-	}
-	line := proof.MaxBlockBytes / blockTurn.Minutes()
-	if r, w := float64(repaired)/line, float64(written)/line; math.Abs(r-repairShare) > 0.02 || math.Abs(r+w-1) > 0.03 {
-		t.Errorf("repair had %.2f of the line, and writers %.2f", r, w)
 	}
 }

@@ -62,8 +62,6 @@ const (
 type Pacer struct {
 	// Counters, if set before first use, are told of waits.
 	Counters *Counters
-	// Downlink is the line that repair shares with writers.
-	Downlink Downlink
 
 	limit                      float64 // bytes a second that the peer may send; zero for no limit
 	liveRequests, lateRequests atomic.Int64
@@ -127,7 +125,7 @@ func (p *Pacer) Asked(now time.Time, bytes int) (rest time.Duration) {
 	p.line.Level(now)
 	p.line.Forgive(p.usual.Seconds()) // since by then all that was asked for should have come
 	p.line.Charge(now, p.usual.Seconds()*float64(bytes)/PartBytes/p.window)
-	return p.count(RepairWindow, max(p.line.Wait(now, 0), p.Downlink.Repairs(now, bytes)))
+	return p.count(RepairWindow, p.line.Wait(now, 0))
 }
 
 // Sent returns how long to wait after pushing so many bytes to another peer.

@@ -156,7 +156,7 @@ func (l *lineage) open(c Config, rest time.Duration) (_ *Peer, err error) {
 	if err != nil {
 		return nil, errors.Join(err, p.store.Close())
 	}
-	p.pacer.Counters, p.pacer.Downlink.Uplink = p.node.Counters(), p.node.UplinkSpeed
+	p.pacer.Counters = p.node.Counters()
 	p.directory = directory.NewReplica(p.verifier)
 	p.caller = p.directory.Caller(c.WrapCaller(p.node))
 	p.assemble(invitation)

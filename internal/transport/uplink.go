@@ -272,9 +272,6 @@ func (u *uplink) mayReply(a flow.Account) bool {
 // LineSpeed returns the bytes a second at which the node's uplink is full, while the node itself finds it so, or zero.
 func (n *Node) LineSpeed() float64 { return n.uplink.shaper.Measured(time.Now()) }
 
-// UplinkSpeed returns the bytes a second that the node is known to be able to send, or zero.
-func (n *Node) UplinkSpeed() float64 { return n.uplink.shaper.Speed(time.Now()) }
-
 // LimitUplink changes the bytes a second that the node may send. Zero lifts the limit.
 func (n *Node) LimitUplink(bytesPerSecond int64) { n.uplink.shaper.Declare(bytesPerSecond) }
 

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost.org/lanternpost/internal/flow"
 	"lanternpost.org/lanternpost/internal/protocol/common/directory"
 	"lanternpost.org/lanternpost/internal/protocol/common/piece"
 	"lanternpost.org/lanternpost/internal/protocol/peer/dispatch"
@@ -109,15 +108,15 @@ func (p *peer) start() {
 	}
 	votingKey := secret(fmt.Sprintf("%s, life %d", p.name, p.life))
 	p.directory = directory.NewReplica(p.verifier)
-	pacer := flow.NewPacer(0)
+	var uplink func() (float64, int)
 	if p.seed%2 == 0 { // it knows its line, and so paces writers' copies
-		pacer.Downlink.Uplink = func() float64 { return uplinkBytesPerSecond }
+		uplink = func() (float64, int) { return uplinkBytesPerSecond, 0 }
 	}
 	p.Peer = dispatch.New(dispatch.Config{
 		Identity: p.identity, VotingKey: votingKey, Invitation: invitation(p.genesis.Network, p.keys.Inviter, p.name, record.Offer{For: record.ForPeers}),
 		Addrs: func() []string { return p.addrs }, Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings, SaveRoutes: p.saveRoutes,
 		Caller: &p.host, Log: slog.New(slog.DiscardHandler), Uptime: p.uptime, Now: p.clock, Date: p.clock,
-		Rand: rand.NewChaCha8(votingKey.Seed()), Watcher: judge, Pacer: pacer,
+		Rand: rand.NewChaCha8(votingKey.Seed()), Watcher: judge, Uplink: uplink,
 	})
 	if p.overloading {
 		p.machine = p.newMachine()

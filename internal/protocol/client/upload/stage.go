@@ -43,14 +43,13 @@ type StageConfig struct {
 	Complete func(p *proof.Proof, bytes []byte)
 	// Uplink, if set, returns the bytes a second that the peer can send, or zero, and the bytes that are waiting to be sent.
 	Uplink func() (bytesPerSecond float64, waiting int)
-	// Downlink, if set, is shared with repair.
-	Downlink *flow.Downlink
 }
 
 // A Stage is a member's side of uploads. It keeps the pieces of drafts in memory until they are voted on,
 // and so promises nothing: a vote still needs the proposal and the bytes on disk. It is safe for concurrent use.
 type Stage struct {
 	StageConfig
+	downlink flow.Downlink
 
 	mu         sync.Mutex
 	drafts     []*draft // least recently mentioned first
@@ -135,10 +134,11 @@ func (d *draft) isFor(r proof.Revision) bool {
 
 // NewStage returns an empty stage.
 func NewStage(c StageConfig) *Stage {
-	if c.Downlink == nil {
-		c.Downlink = new(flow.Downlink)
+	s := &Stage{StageConfig: c}
+	if c.Uplink != nil {
+		s.downlink.Uplink = func() float64 { rate, _ := c.Uplink(); return rate }
 	}
-	return &Stage{StageConfig: c}
+	return s
 }
 
 // Open makes room for a draft, whose writer the caller has found to be allowed.
@@ -249,7 +249,7 @@ func (s *Stage) fill(d *draft, add func()) wire.PieceSet {
 		if add(); d.whole() {
 			close(d.arrived)
 		}
-		s.Downlink.Arrived(s.Now(), d.ref, d.lacking())
+		s.downlink.Arrived(s.Now(), d.ref, d.lacking())
 	}
 	has, waiting := d.has, []*proof.Proof(nil)
 	if d.usedAt = s.Now(); d.whole() && len(d.proofs) > 0 {
@@ -382,7 +382,7 @@ func (s *Stage) book(from proof.Key, d *draft, r wire.TurnRequest) wire.Turn {
 		return wire.Turn{}
 	}
 	d.direct = true
-	return s.Downlink.Book(s.Now(), flow.Copy{Sender: from, Collection: d.blank.Collection, Ref: d.ref, Bytes: d.lacking()}, r)
+	return s.downlink.Book(s.Now(), flow.Copy{Sender: from, Collection: d.blank.Collection, Ref: d.ref, Bytes: d.lacking()}, r)
 }
 
 func (s *Stage) backlog() (pieces uint32) {

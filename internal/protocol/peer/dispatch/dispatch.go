@@ -105,12 +105,8 @@ func New(c Config) *Peer {
 		Pull:         func(link rpc.Link, prefix proof.Prefix) cohort.Pull { return p.Repairer.Pull(link, prefix) },
 		Superseded:   func() { p.Agent.Nudge() },
 	})
-	if c.Pacer == nil {
-		c.Pacer = flow.NewPacer(0)
-	}
 	p.Stage = upload.NewStage(upload.StageConfig{
 		Self: id, Network: c.Verifier.Genesis().Network, Now: c.Now, Route: p.Member.Route, Complete: p.complete, Uplink: c.Uplink,
-		Downlink: &c.Pacer.Downlink,
 	})
 	p.Member.Stage = p.Stage
 	p.Agent = membership.New(membership.Config{
