@@ -1,6 +1,6 @@
 # Whole copies from a writer with a fast line
 
-**What ships.** A writer measures its own line. If that has room, it sends every member a whole copy right behind the draft, and the proposal follows without waiting for the bytes. Otherwise it [uploads once](upload-once.md). [The design](../docs/design.md#uploading-once) has the rules.
+**What ships.** A writer measures its own line. If that has room, it sends every member a whole copy, now [in the turn that the member gives](turns.md), and the proposal follows without waiting for the bytes. Otherwise it [uploads once](upload-once.md). [The design](../docs/design.md#uploading-once) has the rules.
 
 ## The problem
 
