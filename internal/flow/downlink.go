@@ -22,6 +22,8 @@ const (
 	lapseAfter, wholeLapseAfter = time.Second, 5 * time.Second
 	// Nobody waits for the turns of a collection that has lately wasted a block, and over wasteShare of what it has sent.
 	wasteShare, wasteMemory = 0.25, time.Minute
+	// Turns may be behind by overrun before later ones are put off. A lost packet holds a stream up for about that long.
+	overrun = 100 * time.Millisecond
 	// longestTrip is the most that a writer is believed to be away.
 	longestTrip = 400 * time.Millisecond
 
@@ -86,7 +88,10 @@ func (d *Downlink) Book(now time.Time, c Copy, ask wire.TurnRequest) wire.Turn {
 	if ask.Need == wire.Needed {
 		longest = wire.LongestWait
 	}
-	wait := d.wait(now, earliest, c)
+	wait := d.wait(now, c, func(t *turn) time.Duration { return max(t.end.Sub(later(t.start, earliest)), 0) })
+	if uplink > 0 { // the line also carries what has no turn, so the turns may be behind their times
+		wait = max(wait, d.wait(now, c, func(t *turn) time.Duration { return timeOf(t.lacking, rate) })-earliest.Sub(now)-overrun)
+	}
 	// A line may be slower than it seems, so a sender's turns must also be ending.
 	owed, first := 0, true
 	for _, t := range d.turns {
@@ -153,11 +158,11 @@ func (d *Downlink) rate(now time.Time, uplink float64) float64 {
 	return max(cmp.Or(uplink, UsualUplink), probeShare*d.probed.Value(now, probeMemory))
 }
 
-// wait returns the time that is left, from some moment on, of the turns that a copy must wait for.
-func (d *Downlink) wait(now, from time.Time, c Copy) (wait time.Duration) {
+// wait returns the time that is left of the turns that a copy must wait for.
+func (d *Downlink) wait(now time.Time, c Copy, leftOf func(*turn) time.Duration) (wait time.Duration) {
 	others := make(map[proof.Key]time.Duration)
 	for _, t := range d.turns {
-		left := max(t.end.Sub(later(t.start, from)), 0)
+		left := leftOf(t)
 		switch {
 		case t.Sender == c.Sender:
 		case d.wastes(now, t.Collection):

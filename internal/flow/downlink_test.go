@@ -112,6 +112,16 @@ func TestAMemberWhoseLineIsSlowerThanItSeemsIsNotSentEverMore(t *testing.T) {
 	}
 }
 
+func TestTurnsThatRunLatePutOffThoseOfOtherSenders(t *testing.T) {
+	m := newMember()
+	c, _ := m.book(1, 0, wire.Spare)
+	m.now = m.now.Add(blockTurn)
+	m.Arrived(m.now, c.Ref, c.Bytes/2)
+	if _, turn := m.book(2, 0, wire.Spare); !about(turn.Wait, blockTurn/2-overrun) {
+		t.Errorf("%+v", turn)
+	}
+}
+
 func TestProbesFindADownlinkThatIsFasterThanTheUplinkAndAreRareOtherwise(t *testing.T) {
 	for _, faster := range []time.Duration{1, 10} {
 		m, probes := newMember(), 0
