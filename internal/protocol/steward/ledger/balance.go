@@ -116,10 +116,10 @@ func (m move) urgency() (full int) {
 	return full
 }
 
-// uncopied is 1 if the member whom m relieves has yet to copy the seat, so that least is wasted.
+// uncopied is highest for the seat in which the member whom m relieves is furthest behind, so that least is wasted.
 func (m move) uncopied() int {
-	if m.from().isBehindIn(m.cohort) {
-		return 1
+	if i := slices.IndexFunc(m.from().behind, m.prefix().Overlaps); i >= 0 {
+		return record.MaxReady - i
 	}
 	return 0
 }
@@ -173,6 +173,8 @@ func (s *State) takeTurn(p *peer) (work int) {
 		}
 	}
 	switch {
+	case made > 0 && s.outrun(p) && slices.ContainsFunc(p.seats, p.isBehindIn):
+		s.turns.set(p.ID, s.clock.now.Add(s.timing.Lease/2))
 	case made > 0 || retry:
 		s.bookTurn(p)
 	case s.Level() < record.Level7:
@@ -235,7 +237,7 @@ func (s *State) findSeats(p *peer, cohorts []*cohort) (moves []move, retry bool)
 func (s *State) findTakers(p *peer) (moves []move, retry bool) {
 	for _, c := range p.seats {
 		i := c.charter.Seat(p.ID)
-		if !s.settled(c) && !(p.Full && s.mayRelieve(c, i)) {
+		if !s.settled(c) && !((p.Full || s.outrun(p) && p.isBehindIn(c)) && s.mayRelieve(c, i)) {
 			retry = true
 			continue
 		}

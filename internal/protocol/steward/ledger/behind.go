@@ -23,10 +23,15 @@ func (s *State) fallBehind(id proof.Key, b *record.Behind) (change, error) {
 		s.count(p, -1)
 		p.behindNumber, p.behind, p.copying = b.Number, b.Seats, min(len(b.Seats), len(p.seats))
 		s.count(p, +1)
-		if len(p.behind) > 0 && p.seatable() && p.load > 2*s.fairLoad(p) { // it is not going to catch up
+		if s.outrun(p) {
 			s.turns.set(p.ID, s.clock.now)
 		}
 	}, nil
+}
+
+// outrun reports whether p is not going to catch up: it is behind, with over twice what it says that its line or disk can serve.
+func (s *State) outrun(p *peer) bool {
+	return len(p.behind) > 0 && p.seatable() && p.load > 2*s.fairLoad(p)
 }
 
 func (p *peer) isBehindIn(c *cohort) bool { return slices.ContainsFunc(p.behind, c.prefix().Overlaps) }

@@ -112,12 +112,15 @@ func (r *Core) Copying() (seats []proof.Prefix) {
 		_, missed := r.Missed.Get(e.Ref)
 		return !missed
 	}
+	lacks := make(map[proof.Prefix]int)
 	for _, route := range r.Seats.Routes() {
 		prefix := route.Charter.Prefix
-		page, _ := r.Store.Wanted(proof.Ref{Block: prefix.First()}, copyingRevisions)
-		if len(page) == copyingRevisions && prefix.Contains(page[len(page)-1].Block) && !r.Bare(prefix, r.Self) && slices.ContainsFunc(page, served) {
-			seats = append(seats, prefix)
+		page, _ := r.Store.Wanted(proof.Ref{Block: prefix.First()}, 8*copyingRevisions)
+		page = slices.DeleteFunc(page, func(e store.Entry) bool { return !prefix.Contains(e.Block) })
+		if len(page) >= copyingRevisions && !r.Bare(prefix, r.Self) && slices.ContainsFunc(page, served) {
+			seats, lacks[prefix] = append(seats, prefix), len(page)
 		}
 	}
+	slices.SortStableFunc(seats, func(a, b proof.Prefix) int { return lacks[b] - lacks[a] })
 	return seats
 }
