@@ -121,11 +121,13 @@ func (b Bag) Check(ctx context.Context) (map[string][sha256.Size]byte, error) {
 	}
 	if len(manifests) == 0 {
 		return nil, fmt.Errorf("%w: it has no manifest-ALGORITHM.txt", ErrCorrupt)
-	} else if err := cmp.Or(c.checkComplete(manifests, !strings.HasPrefix(version, "0.")), c.verdict()); err != nil {
+	}
+	bytes, files := c.checkComplete(manifests, !strings.HasPrefix(version, "0."))
+	if err := c.verdict(); err != nil {
 		return nil, err // with no wait for hashes
 	}
-	sums, err := c.hashAll(ctx)
-	return sums, cmp.Or(err, c.verdict())
+	sums, err := c.hashAll(ctx) // which names the file that a wrong Payload-Oxum only hints at
+	return sums, cmp.Or(err, c.checkOxum(bytes, files), c.verdict())
 }
 
 // lines visits those of a tag file that are not blank.
@@ -219,8 +221,7 @@ func (c *checker) find(listed string) string {
 }
 
 // checkComplete wants each file of the payload in some manifest, or from version 1.0 on in all.
-func (c *checker) checkComplete(manifests []string, inAll bool) error {
-	var bytes, files int64
+func (c *checker) checkComplete(manifests []string, inAll bool) (bytes, files int64) {
 	for name, size := range c.Sizes {
 		if !isPayload(name) {
 			continue
@@ -233,6 +234,10 @@ func (c *checker) checkComplete(manifests []string, inAll bool) error {
 			c.fault("%q is not in %s", name, lacking[0])
 		}
 	}
+	return bytes, files
+}
+
+func (c *checker) checkOxum(bytes, files int64) error {
 	if _, there := c.Sizes[Info]; !there {
 		return nil
 	}
