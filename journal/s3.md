@@ -86,5 +86,7 @@ A put still reads its key first, to know what to prune. That is about 5% of the 
 Before the list of calls, we ran `test_s3.py` and `test_headers.py` of ceph/s3-tests with no retries, and 90 s for each test. We left out those marked as failing on AWS, and as being of signatures of version 2, IAM, encryption, logging, lifecycle or cloud tiers. That leaves 488, of which 243 pass.
 By their names, 192 of those are of ACLs, owners, policies, anonymous access, CORS, POST or locks. Of the other 296, 221 pass. Most of the 75 that fail need an ACL or a second user after all, or expect another error code or spelling than the front end gives. Seven give a write a condition that the front end refuses as not implemented, such as an ETag in `If-None-Match`, and about ten want details of a finished upload's parts or checksum.
 
+A finished upload has since kept its parts' checksums, and lists its parts. Of the 16 tests there of checksums and attributes, 4 passed before; of the 12 others, we ran six again, and four pass (measured). The rest want an `IsTruncated` that the front end leaves out when it is false, another error code, or a count after a composite checksum. We left the conditions on writes, since the front end's own tests insist that those are refused.
+
 An independent trial ran two gateways on ten peers for two minutes, with conditional counters, multipart uploads, copies and versions, beside `gc` with no retention. It killed a gateway ten times, and three peers. Nothing that was acknowledged was lost, and nothing that got a 412 took effect.
 Buckets with versions, an open upload and a restic repository were the same after `move`, after `import` from peers' folders and into another collection, and after `gc` there.

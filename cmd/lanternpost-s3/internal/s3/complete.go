@@ -108,7 +108,9 @@ func (g *gateway) complete(ctx context.Context, in *s3.CompleteMultipartUploadIn
 		return nil, s3err.GetIncorrectMpObjectSizeErr(r.size, *in.MpuObjectSize)
 	} else if r.ETag, err = backend.ComputeMultipartETagFromPartETags(*in.UploadId, named); err != nil {
 		return nil, err
-	} else if r.Checksum, err = r.joinChecksums(parts); err != nil {
+	}
+	r.keepPartSums(parts)
+	if r.Checksum, err = r.joinChecksums(parts); err != nil {
 		return nil, err
 	}
 	if given := checksumIn(in); given.Algorithm == r.Checksum.Algorithm && given.withoutCount().Value != r.Checksum.withoutCount().Value {

@@ -51,9 +51,9 @@ func (g *gateway) find(ctx context.Context, in *s3.GetObjectInput) (out *s3.GetO
 	}
 	out.ContentLength, out.AcceptRanges = &length, new("bytes")
 	out.Metadata, out.TagCount = r.showHeaders(out), unlessZero(int32(len(r.Tags)))
-	if in.ChecksumMode == types.ChecksumModeEnabled && length == r.size {
-		out.ChecksumType = r.Checksum.Type
-		r.Checksum.show(out)
+	if sum := r.checksumOf(value(in.PartNumber), length); in.ChecksumMode == types.ChecksumModeEnabled {
+		out.ChecksumType = sum.Type
+		sum.show(out)
 	}
 	return out, r, from, nil
 }
@@ -130,7 +130,7 @@ func (g *gateway) HeadObject(ctx context.Context, in *s3.HeadObjectInput) (_ *s3
 		out.Metadata = r.showHeaders(out)
 	}
 	if got.ChecksumType != "" {
-		r.Checksum.show(out)
+		r.checksumOf(value(in.PartNumber), *got.ContentLength).show(out)
 	}
 	return out, err
 }
@@ -147,7 +147,7 @@ func (g *gateway) GetObjectAttributes(ctx context.Context, in *s3.GetObjectAttri
 	out.Checksum = &types.Checksum{ChecksumType: r.Checksum.Type}
 	r.Checksum.withoutCount().show(out.Checksum)
 	if len(r.Parts) > 0 {
-		out.ObjectParts = &s3response.ObjectParts{PartsCount: new(r.partCount())}
+		out.ObjectParts = r.listParts(value(in.PartNumberMarker), in.MaxParts)
 	}
 	return out, nil
 }

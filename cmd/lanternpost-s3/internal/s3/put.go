@@ -177,7 +177,7 @@ func (g *gateway) CopyObject(ctx context.Context, in s3response.CopyObjectInput)
 	case itself && !named && in.MetadataDirective != types.MetadataDirectiveReplace:
 		return out, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	case itself && algorithm == from.Checksum.Algorithm:
-		r.content, r.ETag, r.Checksum, r.Parts = from.content, from.ETag, from.Checksum, from.Parts
+		r.content, r.ETag, r.Checksum, r.Parts, r.PartSums = from.content, from.ETag, from.Checksum, from.Parts, from.PartSums
 		err = w.commit(r, false)
 	case from.size > maxCopyBytes:
 		return out, s3err.GetCopySourceObjectTooLargeErr(maxCopyBytes)

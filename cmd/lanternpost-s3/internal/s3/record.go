@@ -31,7 +31,8 @@ type record struct {
 	ETag     string   `json:"etag,omitempty"`
 	Checksum checksum `json:"checksum,omitzero"`
 	Parts    runs     `json:"parts,omitempty"`
-	Aborted  bool     `json:"aborted,omitempty"` // an upload that can no longer be completed
+	PartSums []byte   `json:"part_sums,omitempty"` // one after another, if the upload named their algorithm and they fit
+	Aborted  bool     `json:"aborted,omitempty"`   // an upload that can no longer be completed
 
 	Headers  map[string][]byte `json:"headers,omitempty"` // by the names of headerFields; a header need not be UTF-8
 	Metadata map[string][]byte `json:"metadata,omitempty"`
