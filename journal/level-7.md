@@ -5,8 +5,7 @@ This entry is the summary. Each link has the method and the worse runs. [Part of
 
 ## Reads and writes
 
-**The last changes have no valid figure in `town`, `home` or `world`.** Those are proxies, confirming through handovers, the earned directory and quick stand-ins. Three pairs of `town`, of `33e36b3b` against `46d4fa7c` with the seeds 640101 to 640103, were all void: the host ran the delay line 23 to 1,098 ms late. None had a violation.
-So the column *now* is from [before those changes](../docs/performance.md#three-networks). Times are medians of three runs in ms, with cohorts of seven.
+The column *now* is from [before the last changes](../docs/performance.md#three-networks), and [the final runs](#the-final-runs) follow below. Times are medians of three runs in ms, with cohorts of seven.
 
 | | `7748687b` | now | target | |
 |---|---|---|---|---|
@@ -14,7 +13,7 @@ So the column *now* is from [before those changes](../docs/performance.md#three-
 | `town`, of large reads | 647 | 324 | 250 | missed |
 | `town`, returning readers | | not measured | 120; 200 | |
 | `town`, median write | 688 | 274 | 350 | met |
-| `town`, unconfirmed outside cohorts with three dead | 0.9% | 0.8% | 0.2% | missed; [the cure](confirming.md) is unmeasured |
+| `town`, unconfirmed outside cohorts with three dead | 0.9% | 0.8% | 0.2% | missed then; see below |
 | `town`, repair, s | 74 | 61 | 60 | missed |
 | `home`, p99 of small; large reads | 10,093; miss | 455; 3,899 | 300; 1,100 | missed |
 | `home`, reads missed | 3.8% | none | none | met |
@@ -36,6 +35,30 @@ So the column *now* is from [before those changes](../docs/performance.md#three-
 | put 512 KB | 91, 37, 42 | 44, 37, 48 |
 
 [Turns on a member's downlink](turns.md) were built, missed too many writes in `home`, and were left out. Writers who overlap are still the largest cause of the tail.
+
+### The final runs
+
+These are **measured** with `lanternlab run town --cores 32`, each pair of commits in turn, on 32 cores. No run had a violation or missed a read. `7748687b` ran under its own lab, which is easier: it has fewer kinds of lie, and larger socket buffers.
+`7889b83d` has the same product as `a0ad17af`. Three earlier pairs, with the seeds 640101 to 640103, were all void, since the host ran the delay line up to 1,098 ms late.
+
+| `town` | `7748687b` | `a0ad17af` | `33e36b3b` | `7889b83d` |
+|---|---|---|---|---|
+| seeds | 640121 to 640123 | the same | 640111 to 640113 | the same |
+| small reads, p99 | 262, 258, 219 | 186, 184, 193 | 193, 197, 246 | 188, 190, 238 |
+| large reads, p99 | 582, 672, 606 | 332, 336, 356 | 348, 324, 328 | 336, 340, 332 |
+| damaged blocks, p99 | 606, 410, 356 | 307, 344, 332 | 348, 311, 287 | 340, 319, 299 |
+| all reads, p99.9 | 803, 991, 770 | 426, 414, 467 | 446, 397, 475 | 438, 459, 455 |
+| unconfirmed, % | 1.25, 1.75, 0.29 | 0, 0.50, 0.11 | 1.47, 1.64, 1.02 | 0.81, 1.13, 0.39 |
+| the same, outside cohorts with three dead | not given | 0, 0.12, 0.11 | 0.74, 0.74, 0.74 | 0.20, 0.25, 0.14 |
+| median write | 664, 680, 705 | 274, 270, 291 | 287, 274, 270 | 287, 274, 274 |
+| writes, p99 | 1,606, 8,258, 1,655 | 786, 918, 950 | 1,180, 852, 803 | 1,196, 1,081, 729 |
+| writes missed; but for the first column, all where three were dead | 1, 7, 1 | 0, 3, 0 | 5, 4, 0 | 3, 3, 0 |
+| repair, s | 78, 61, 57 | 54, 77, 55 | 75, 62, 54 | 95, 58, 59 |
+
+**So the last changes cut the unconfirmed reads to about the target, and left p99 where it was.**
+
+`home` ran at `a0ad17af` alone, with the seeds 640201 to 640203, and the third run was void. The others had a p99 of 340 and 332 ms for small reads and 2,916 and 3,441 for large, and missed no read.
+Their median writes took 1,049 and 926 ms, and 6 and 8 of about 1,230 writes missed. Repair ended in time in the first, and 45 s late in the second.
 
 ## Repair
 
