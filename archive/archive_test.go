@@ -194,7 +194,7 @@ func TestMissingChunkLeavesNoPartOfAFile(t *testing.T) {
 	f, _ := add(t, a, path, "file")
 	m.lose(blob{ChunkID: ChunkID{f.space, proof.ContentRoot(data[:cut(data)])}})
 	out := t.TempDir()
-	if err := f.Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, client.ErrRefused) || len(snapshot(t, out)) > 0 {
+	if err := f.Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, client.ErrRefused) || len(unfinished(t, out)) > 0 {
 		t.Fatalf("got %v and %v, want a refusal and no file", err, snapshot(t, out))
 	}
 }

@@ -130,7 +130,9 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 	for _, name := range names {
 		at := path.Join(dir, name)
 		info, unseen := in.Lstat(name)
-		if out, err := t.excludes(at, at, info); err != nil {
+		if t.skipsDrafts && markerPattern.MatchString(name) { // whatever is excluded
+			return errUnfinished(t.onDisk(at))
+		} else if out, err := t.excludes(at, at, info); err != nil {
 			return err
 		} else if out {
 			continue

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -36,11 +35,7 @@ func draftStem(name string) string {
 }
 
 // draftName returns a new name beside name. Its end is random, so no other restore and no stored file has it.
-func draftName(name string) string {
-	var random [8]byte
-	rand.Read(random[:])
-	return fmt.Sprintf("%s%x", draftStem(name), random)
-}
+func draftName(name string) string { return draftStem(name) + randomHex(8) }
 
 // outputDraftPattern matches the drafts of the commands that write one file, such as get and cat.
 var outputDraftPattern = regexp.MustCompile(`^\.lanternpost-[A-Z2-7]{26}$`)
@@ -52,8 +47,12 @@ func isDraft(name string, info fs.FileInfo) bool {
 
 // newDraft makes an empty draft beside name, which stays locked until it is closed.
 func newDraft(root *os.Root, name string) (file *os.File, draft string, err error) {
+	return newLocked(root, func() string { return draftName(name) })
+}
+
+func newLocked(root *os.Root, newName func() string) (file *os.File, draft string, err error) {
 	for {
-		draft = draftName(name)
+		draft = newName()
 		if file, err = root.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 			return nil, "", err
 		}
@@ -108,9 +107,9 @@ func isAlias(root *os.Root, name string) bool {
 	return err == nil && !slices.ContainsFunc(list, func(e fs.DirEntry) bool { return strings.EqualFold(e.Name(), path.Base(name)) })
 }
 
-// sweep removes the abandoned drafts in a folder, except those whose paths are to be kept.
-func sweep(root *os.Root, dir string, keep func(path string) bool) {
-	folder, err := root.Open(dir)
+// eachName visits the names in a folder, as far as it can be read.
+func eachName(open func(string) (*os.File, error), dir string, visit func(name string)) {
+	folder, err := open(dir)
 	if err != nil {
 		return
 	}
@@ -119,9 +118,7 @@ func sweep(root *os.Root, dir string, keep func(path string) bool) {
 		var names []string
 		names, err = folder.Readdirnames(1024)
 		for _, name := range names {
-			if at := path.Join(dir, name); draftPattern.MatchString(name) && !keep(at) {
-				removeIfAbandoned(root, at)
-			}
+			visit(name)
 		}
 	}
 }

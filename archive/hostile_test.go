@@ -147,7 +147,7 @@ func TestALostChunkCostsOnlyWhatIsBelowIt(t *testing.T) {
 	if want["/sub"] = snapshot(t, out)["/sub"]; len(want) < 10 {
 		t.Fatalf("only %d files are left to restore", len(want))
 	}
-	if got := snapshot(t, out); !maps.Equal(got, want) {
+	if got := unfinished(t, out); !maps.Equal(got, want) {
 		t.Errorf("restored\n%q\nwant\n%q", got, want)
 	}
 }
@@ -237,7 +237,7 @@ func TestNoWalkMeetsMoreFoldersAndLinksThanTheManifestAdmits(t *testing.T) {
 					t.Errorf("%s of %d levels: got %v, want ErrFormat", what, levels, err)
 				}
 			}
-			made := -1 // for the top
+			made := -1 - min(len(markersIn(out)), 1) // for the top and the marker
 			check(t, fs.WalkDir(os.DirFS(out), ".", func(string, fs.DirEntry, error) error { made++; return nil }))
 			if made > most || listed > most {
 				t.Errorf("made %d entries and listed %d, want at most %d", made, listed, most)

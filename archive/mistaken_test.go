@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 )
 
 func TestNothingIsPublishedThatWasSaidToBeRemoved(t *testing.T) {
@@ -71,9 +70,6 @@ func TestAHalfRestoredTreeDoesNotReplaceItsFolder(t *testing.T) {
 }
 
 func TestATreeThatCouldNotBeRestoredWholeDoesNotReplaceItsFolder(t *testing.T) {
-	if knownbug.Open(t, "archive-3205", "the half-restored tree is saved") {
-		return
-	}
 	a, m := newArchive()
 	dir, out := treeOf(t, "notes"), t.TempDir()
 	write(t, dir+"/film", noise(3<<20))

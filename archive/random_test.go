@@ -142,7 +142,13 @@ func TestRandomTreesComeBackThroughRandomFailures(t *testing.T) {
 func expectWholeOrUntouched(t *testing.T, out string, want, before map[string]string, err error) {
 	t.Helper()
 	after := snapshot(t, out)
+	isMarker := func(path, _ string) bool { return markerPattern.MatchString(path[1:]) }
+	maps.DeleteFunc(before, isMarker)
+	maps.DeleteFunc(after, isMarker)
 	for path := range want {
+		if _, there := after[path]; !there && len(markersIn(out)) == 0 {
+			t.Errorf("%q is missing, and there is no marker", path)
+		}
 		if err == nil && after[path] != want[path] {
 			t.Errorf("%q is %q, want %q", path, after[path], want[path])
 		}

@@ -55,6 +55,8 @@ type RestoreOptions struct {
 // The others are kept, and named in a [KeptError]. Files that f does not name are left alone. Whatever f holds and whatever links dir holds, nothing
 // is written outside dir, nor more files, bytes, folders and links than f's manifest says.
 //
+// From its first change until nothing is missing, dir has a hidden marker, and [Archive.Add] refuses it. A file that is kept is not missing.
+//
 // What the network cannot serve does not stop the rest. The error then names
 // each such file or folder, up to a few MiB of text, and is [client.ErrRefused]. Nor does a folder that stands where a file should: it is named, and left alone.
 // If dir's disk ignores case or how accents are written, so is a file or link that has an earlier one's path in another spelling.
@@ -106,6 +108,12 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	if len(r.kept.Paths) > 0 {
 		r.kept.Paths, r.missed = sortedSet(r.kept.Paths), append(r.missed, &r.kept)
 	}
+	if !errors.Is(err, ErrFormat) {
+		r.settleMarker(err == nil && r.misses == 0 && r.kept.Unknown == nil)
+	} else {
+		clear(r.markers)
+	}
+	defer r.marker.Close()
 	if err != nil {
 		r.dirs = slices.DeleteFunc(r.dirs, func(d *enteredDir) bool { return !d.found })
 		r.finishDirs(nil)
@@ -168,6 +176,7 @@ type restorer struct {
 	probed, normalizing bool // whether the disk has been asked if it ignores how accents are written, and what it said
 
 	naming sync.Mutex   // held by unlessProtected
+	marker *os.File     // guarded by naming; nil until something has changed
 	room   sync.RWMutex // held by withRoom
 
 	network  context.Context // for every fetch; it ends once nothing answers, so that the rest is named without waiting
@@ -181,6 +190,7 @@ type restorer struct {
 	spare       map[string]fs.FileInfo // what may go, as it was when that was found out
 	kept        KeptError
 	leftovers   map[string][]string // abandoned drafts, by their stem
+	markers     map[string][]string // those that this restore stands in for, and its own, by their folders
 	missed      []error
 	misses      int // also those that are not in missed
 	missedBytes int
@@ -213,6 +223,7 @@ func (d *enteredDir) path() string {
 // finishDirs comes last: writing in a folder changes its time, and it may be read-only. With no top, the target stays as it is.
 func (r *restorer) finishDirs(top *enteredDir) {
 	finish := func(path string, d *enteredDir) {
+		r.dropMarkers(path)
 		dir, err := r.root.Open(path)
 		if err == nil {
 			if d != nil && d.found {
@@ -725,7 +736,11 @@ func (r *restorer) enter(e Entry) error {
 }
 
 func (r *restorer) makeDir(e Entry) error {
-	err := r.unlessProtected(e.Path, func() error { return r.root.Mkdir(e.Path, e.Perm.Perm()|0o700) })
+	attempt := r.alter
+	if r.has(e.Path) {
+		attempt = r.unlessProtected
+	}
+	err := attempt(e.Path, func() error { return r.root.Mkdir(e.Path, e.Perm.Perm()|0o700) })
 	if !errors.Is(err, fs.ErrExist) {
 		if unfit := unfitIf(err, nameRefusals...); errors.Is(unfit, errUnfit) && r.takesDraft(e.Path) {
 			return unfit
@@ -753,9 +768,19 @@ func (r *restorer) takesDraft(name string) bool {
 
 // sweep clears up after restores that were killed in a folder, but leaves what the stored folder itself has, and what may be resumed.
 func (r *restorer) sweep(dir string) {
-	sweep(r.root, dir, func(path string) bool {
-		e, err := r.folder.find(r.files.ctx, path)
-		return err != nil || e.Path == path || r.setAside(path)
+	eachName(r.root.Open, dir, func(name string) {
+		isMarker := markerPattern.MatchString(name)
+		if !isMarker && !draftPattern.MatchString(name) {
+			return
+		}
+		at := path.Join(dir, name)
+		switch e, err := r.folder.find(r.files.ctx, at); {
+		case err != nil || e.Path == at:
+		case isMarker:
+			r.noteMarker(at)
+		case !r.setAside(at):
+			removeIfAbandoned(r.root, at)
+		}
 	})
 }
 
@@ -767,7 +792,7 @@ func (r *restorer) install(draft string, e Entry, err error) error {
 		return r.root.Remove(draft)
 	}
 	if err == nil {
-		if err = r.unlessProtected(name, func() error { return r.root.Rename(draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
+		if err = r.alter(name, func() error { return r.root.Rename(draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
 			err = errInTheWay // a folder, which may hold things that we do not have
 		} else if err != nil && r.has(draft) { // or else somebody has removed it, which is not the disk's doing
 			err = unfitIf(err, nameRefusals...)
@@ -796,6 +821,16 @@ func (r *restorer) unlessProtected(name string, change func() error) error {
 		return fmt.Errorf("%q is this disk's short name for something else: %w", name, errTwin)
 	}
 	return change()
+}
+
+// alter is unlessProtected for a change that will alter the target, which is marked first.
+func (r *restorer) alter(name string, change func() error) error {
+	return r.unlessProtected(name, func() error {
+		if err := r.mark(name); err != nil {
+			return err
+		}
+		return change()
+	})
 }
 
 func (r *restorer) holdsKey(name string) bool {

@@ -54,7 +54,7 @@ func TestAnOldRevisionOfADeletedFolderIsRestoredAroundALostChunk(t *testing.T) {
 	f, err := a.Open(t.Context(), "tree", client.GetOptions{Revision: f.Block.Revision})
 	check(t, err)
 	err = f.Restore(t.Context(), out, RestoreOptions{})
-	if got := len(snapshot(t, out)); got != files-1 {
+	if got := len(unfinished(t, out)); got != files-1 {
 		t.Errorf("one file of %d is lost, and %d were restored: %v", files, got, err)
 	}
 }
@@ -298,7 +298,7 @@ func TestNamesThatDifferOnlyInCaseDoNotReplaceEachOther(t *testing.T) {
 			t.Fatalf("%q is not named: %.300v", second, err)
 		}
 	}
-	if got := snapshot(t, out); !maps.Equal(got, want) {
+	if got := unfinished(t, out); !maps.Equal(got, want) {
 		t.Errorf("restored %d files and folders, and not the other %d: %.300v", len(got), len(want), err)
 	}
 
@@ -372,7 +372,7 @@ func TestADiskWithoutLinksGetsAllTheFiles(t *testing.T) {
 		symlink = func(*os.Root, string, string) error { return refusal }
 		out := t.TempDir()
 		err := f.Restore(t.Context(), out, RestoreOptions{})
-		if got := snapshot(t, out); !maps.Equal(got, want) || err == nil || !strings.Contains(err.Error(), `"maps"`) {
+		if got := unfinished(t, out); !maps.Equal(got, want) || err == nil || !strings.Contains(err.Error(), `"maps"`) {
 			t.Errorf("with %q it restores %v, and says: %v", refusal, got, err)
 		}
 	}
@@ -458,7 +458,7 @@ func TestWhatIsBelowAFolderThatIsLeftOutIsCountedAndPutNowhere(t *testing.T) {
 			if !errors.Is(err, want) || errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), `"`+name+`"`) || !strings.Contains(err.Error(), "\n4 files or folders") {
 				t.Errorf("it says: %v", err)
 			}
-			got := slices.DeleteFunc(slices.Sorted(maps.Keys(snapshot(t, out))), func(path string) bool { return path == "/link" })
+			got := slices.DeleteFunc(slices.Sorted(maps.Keys(unfinished(t, out))), func(path string) bool { return path == "/link" })
 			if !slices.Equal(got, []string{"/LINK", "/maps", "/maps/three"}) {
 				t.Errorf("it restores %v", got)
 			}
@@ -492,7 +492,7 @@ func TestNothingGoesIntoAnUnlistedFolderThatCouldNotBeMade(t *testing.T) {
 	}
 	check(t, r.files.finish(nil))
 	r.finishDirs(nil)
-	if got := slices.Sorted(maps.Keys(snapshot(t, out))); !slices.Equal(got, []string{"/" + alias, "/maps", "/maps/five"}) || len(r.missed) != 2 {
+	if got := slices.Sorted(maps.Keys(unfinished(t, out))); !slices.Equal(got, []string{"/" + alias, "/maps", "/maps/five"}) || len(r.missed) != 2 {
 		t.Errorf("it restores %v, and names %d things", got, len(r.missed))
 	}
 }
@@ -512,7 +512,7 @@ func TestALinkThatTheDiskRefusesIsInNothingsWay(t *testing.T) {
 	ignoresCase = func(*os.Root, string) (bool, error) { return true, nil }
 	symlink = func(*os.Root, string, string) error { return syscall.EPERM }
 	err := f.Restore(t.Context(), out, RestoreOptions{})
-	if got := snapshot(t, out); !maps.Equal(got, want) || !errors.Is(err, errUnfit) || errors.Is(err, errTwin) {
+	if got := unfinished(t, out); !maps.Equal(got, want) || !errors.Is(err, errUnfit) || errors.Is(err, errTwin) {
 		t.Errorf("it restores %v, and says: %v", got, err)
 	}
 }
@@ -582,7 +582,7 @@ func TestAFolderThatOnlyLeadsToAnEntryIsNotMadeIfItsNameReadsAsEmpty(t *testing.
 		},
 	} {
 		out := t.TempDir()
-		if err := restore(out); !errors.Is(err, errUnfit) || len(snapshot(t, out)) > 0 {
+		if err := restore(out); !errors.Is(err, errUnfit) || len(snapshot(t, out)) > min(len(markersIn(out)), 1) {
 			t.Errorf("%s: it restores %+q, and says: %v", name, snapshot(t, out), err)
 		}
 	}
@@ -603,7 +603,7 @@ func TestAFileThatIsTooLargeForTheDiskDoesNotStopARestore(t *testing.T) {
 	want := snapshot(t, dir)
 	delete(want, "/large")
 	err := f.Restore(t.Context(), out, RestoreOptions{})
-	if got := snapshot(t, out); !maps.Equal(got, want) || err == nil || !strings.Contains(err.Error(), `"large"`) {
+	if got := unfinished(t, out); !maps.Equal(got, want) || err == nil || !strings.Contains(err.Error(), `"large"`) {
 		t.Errorf("it restores %q, and says: %v", got, err)
 	}
 }
@@ -633,7 +633,7 @@ func TestARestoreRestoresOrNamesEveryFileWhateverIsAway(t *testing.T) {
 		a.chunks = a.blocks
 		out := t.TempDir()
 		err := f.Restore(t.Context(), out, RestoreOptions{})
-		got, named := len(snapshot(t, out)), strings.Count(fmt.Sprint(err), `restore "`)
+		got, named := len(unfinished(t, out)), strings.Count(fmt.Sprint(err), `restore "`)
 		if !errors.Is(err, client.ErrRefused) || named != len(away)-1 || got+named != files {
 			t.Errorf("%d files are restored and %d are named: %.300v", got, named, err)
 		}
@@ -682,7 +682,7 @@ func TestAFullDiskGetsEveryFileThatFits(t *testing.T) {
 	}
 	defer func() { syncFile = (*os.File).Sync }()
 	err := f.Restore(t.Context(), out, RestoreOptions{})
-	if got := snapshot(t, out); len(got) != 4 || !strings.Contains(fmt.Sprint(err), `"a film"`) {
+	if got := unfinished(t, out); len(got) != 4 || !strings.Contains(fmt.Sprint(err), `"a film"`) {
 		t.Errorf("it has restored %v: %v", got, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,11 +37,11 @@ func cutShort(t *testing.T, f *Folder, m *memory, out string, interrupt bool) st
 		t.Fatal("the restore succeeded")
 	}
 	f.archive.chunks = m
-	left, _ := filepath.Glob(out + "/*")
+	left := slices.Collect(maps.Keys(unfinished(t, out)))
 	if len(left) != 1 || !draftPattern.MatchString(filepath.Base(left[0])) {
 		t.Fatalf("it has left %q", left)
 	}
-	return left[0]
+	return out + left[0]
 }
 
 func TestARestoreGoesOnWithinAFileAndTrustsNoneOfItsDraft(t *testing.T) {

@@ -187,7 +187,7 @@ func (r *restorer) findIn(ctx context.Context, old *Folder, locals map[string]*l
 
 // clear removes what stands where a folder is to be, or a file that the revision does not have.
 func (r *restorer) clear(at string) error {
-	err := r.unlessProtected(at, func() error {
+	err := r.alter(at, func() error {
 		if !r.isSpare(Entry{Path: at, Kind: Dir}) {
 			return errUnsaved
 		}
@@ -254,7 +254,7 @@ func (r *restorer) extrasIn(dir string, isExtra bool) (extras []string) {
 				extras = append(extras, r.extrasIn(at, false)...)
 			}
 		case !stored && r.isOtherSpelling(at):
-		case draftPattern.MatchString(item.Name()) && !item.IsDir():
+		case (draftPattern.MatchString(item.Name()) || markerPattern.MatchString(item.Name())) && !item.IsDir():
 			if isExtra { // the other folders have been swept
 				removeIfAbandoned(r.root, at)
 			}

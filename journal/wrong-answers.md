@@ -7,7 +7,7 @@ One habit lay behind most: where the program could not know, it guessed and repo
 
 | kind | what ends it | what is left |
 |---|---|---|
-| `add` guesses what is safe | [One rule](mounts.md) for every folder and the top, with `--remove` and `--ignore`. Members [keep a `put` from replacing a folder](replacing.md). | A failed restore that leaves no draft ([archive-3205](bugs/archive-3205.md)). A folder of which gaps hide every trace. |
+| `add` guesses what is safe | [One rule](mounts.md) for every folder and the top, with `--remove` and `--ignore`. Members [keep a `put` from replacing a folder](replacing.md). | A folder of which gaps hide every trace. |
 | Copies are made by guessing | [`restore --sync`](restoring.md), and a revision as [one tar or zip file](mirrors.md) | `rclone`, `curl -C` and `wget -c` make no exact copy. |
 | "Could not check" comes out as yes | [One value for all marks](caveats.md), and one test over the ways out | `where` keeps a tally of its own. It exits with 0, and shows neither a fork nor an unanchored proof. |
 | An unfinished write is taken for decided | [Readers](settling.md), [`revoke` and `grant`](revocation.md) and handovers settle it. | |

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** It left the drafts out, and drew nothing from them.
 
-**Fix.** A draft's name says which file it is for. If the last revision has that file, and the tree lacks it as it was, `add` exits with 2. [A restore that leaves no draft](archive-3205.md) is not noticed.
+**Fix.** A draft's name says which file it is for. If the last revision has that file, and the tree lacks it as it was, `add` exits with 2. [A restore that leaves no draft](archive-3205.md) took a marker.
 
 **Test.** `TestAHalfRestoredTreeDoesNotReplaceItsFolder` in `archive`.
