@@ -83,7 +83,9 @@ func (l *layout) Enrolled(space string) (names []string, err error) {
 		roster = manifest.CommonRoster
 	}
 	err = l.archive.persist(l.ctx, func() error {
-		names, err = l.archive.enrolled(l.ctx, roster)
+		if names, err = l.archive.enrolled(l.ctx, roster); err == nil {
+			names, err = l.archive.withParts(l.ctx, names)
+		}
 		return err
 	})
 	return names, err

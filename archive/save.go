@@ -23,7 +23,7 @@ type Commit struct {
 	// Uploaded says that every chunk has been uploaded since Base was read, so that none need be asked about.
 	Uploaded bool
 	// Provisional is for a block whose chunks a later Commit will confirm again, as a part's are when its upload is completed.
-	// It has no Base and no place in a roster, and its chunks are confirmed after the write. If that fails, the caller should delete it.
+	// It has no Base, [Archive.EnrolParts] has enrolled it, and its chunks are confirmed after the write. If that fails, the caller should delete it.
 	Provisional bool
 
 	// Supply, if set, returns the plain or stored bytes of a chunk, so that one which the network lacks can be uploaded. It is called concurrently.

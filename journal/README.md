@@ -44,7 +44,6 @@ A bug's name gives the area or the check in which it was found.
 Each file says what was tried, or that nothing was. [The known issues](../docs/known-issues.md) list the same bugs for users.
 
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
-- [archive-3300](bugs/archive-3300.md): `gc` can erase the chunks of an open upload's part that a listing lacks
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
 - [store-940](bugs/store-940.md): Writes at the same moment, or beside a prune, can take a collection past its limit in one cohort
 - [store-481](bugs/store-481.md): A writer with a changed program can pass its quota with proposals that it sends to under five members
@@ -105,6 +104,7 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [archive-3300](bugs/archive-3300.md): `gc` could erase the chunks of an open upload's part that a listing lacked
 - [archive-3205](bugs/archive-3205.md): `add` took a half-restored tree with no draft for a deletion
 - [stewards-3306](bugs/stewards-3306.md): With one liar, stewards that follow could help to decide two blocks at one height
 - [archive-3305](bugs/archive-3305.md): Racing writers in a running network could leave `move` at exit code 4 for good

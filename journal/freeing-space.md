@@ -48,7 +48,7 @@ The listing is still read, and can only add users. At first it was all that prot
 | A copy by an earlier release | Spaces are derived anew, so that those of earlier releases have no owner. Their chunks are kept, unless `gc` has `--trust-listing`. | Nothing but a listing can find a name that nobody recorded, so a census at the upgrade would rest on one too. To tell old chunks by their terms would take the epoch of the raise, and a term can outlast that by two weeks. |
 
 The price is that the flag stays necessary for as long as such a folder is added to. The owner knows what `gc` cannot: whether it has ever copied a manifest.
-The parts of an open S3 upload are in no roster. If a listing lacks one, its chunks can be erased after the retention, and the upload is then [refused at its completion](bugs/archive-3300.md).
+The parts of an open S3 upload are [found through one entry for the upload](bugs/archive-3300.md).
 
 ## Our wrong guesses
 

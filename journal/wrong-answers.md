@@ -16,7 +16,7 @@ One habit lay behind most: where the program could not know, it guessed and repo
 | Stewards take silence for proof | [Two quorums of peers](one-history.md) | `lodge.go` stays, since a heartbeat does not show what a peer has saved. `register` and `grant` do not wait for the peers. |
 | The old network writes after a `move` | [A signed freeze](freezing.md) | The simulator does not play it. |
 | No copy is made without stewards | [Spare copies](spare-copies.md) | They need room, and heal no gap. |
-| An erasure rests on a listing | [Rosters](freeing-space.md), and a refusal where there is none | Parts of an open S3 upload ([archive-3300](bugs/archive-3300.md)) |
+| An erasure rests on a listing | [Rosters](freeing-space.md), and a refusal where there is none | |
 | An import puts versions out of order | [It only appends](export.md). | A revision that was passed over can never be put in its place. |
 
 ## The independent checks

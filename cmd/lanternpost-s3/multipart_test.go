@@ -14,6 +14,7 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/slow"
+	"lanternpost.org/lanternpost/internal/wire/manifest"
 )
 
 // begin returns the request that completes a new upload, once it has parts.
@@ -94,6 +95,32 @@ func TestAnUploadWhoseBytesWereFreedIsNotCompleted(t *testing.T) {
 	_, err = g.CompleteMultipartUpload(t.Context(), upload)
 	check(t, err)
 	g.has("film", data)
+}
+
+func TestAnUploadIsEnrolledOnceForItsParts(t *testing.T) {
+	slow.Test(t)
+	n := startNetwork(t, "4").collection("1GB", "--retention", "0")
+	g, data := n.gateway().withBucket(), noise(1<<20)
+	g.put("film", noise(2<<20))
+	upload := g.begin("film")
+	for _, number := range []int32{2, 1} {
+		upload.MultipartUpload.Parts = nil
+		_, err := g.part(upload, number, data[number:])
+		check(t, err)
+	}
+	c, err := client.Open(n.Home)
+	check(t, err)
+	defer c.Close()
+	rosters, err := c.List(t.Context(), client.ListOptions{Prefix: manifest.RosterPrefix})
+	if check(t, err); len(rosters.Entries) != 1 || len(n.revisions(rosters.Entries[0].Name)) != 1 {
+		t.Fatalf("the rosters are %+v", rosters.Entries)
+	}
+	_, err = g.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: upload.Key})
+	check(t, err)
+	eventually(t, "gc has freed the earlier object", func() bool { return n.gc() && n.used() < 3<<20 && n.used() > 1<<20 })
+	_, err = g.CompleteMultipartUpload(t.Context(), upload)
+	check(t, err)
+	g.has("film", data[1:])
 }
 
 // That is what a completion can leave if a gap hides the fence of a sweep. Here the object's block is put back after its chunks have gone.

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"encoding"
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"strconv"
 	"strings"
@@ -25,6 +26,12 @@ const (
 	Uploads = "s3.uploads/"
 	Parts   = "s3.parts/"
 )
+
+// MaxParts is the highest number of a part of an upload.
+const MaxParts = 10_000
+
+// PartStem returns the stem of one part of the upload with an id.
+func PartStem(id string, number int) string { return fmt.Sprintf("%s%s/%05d", Parts, id, number) }
 
 // A shelf with more spans holds more and takes more writes, and its names are quicker to work out. One with fewer is quicker to list.
 var kinds = []struct {

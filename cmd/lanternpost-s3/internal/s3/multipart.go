@@ -153,6 +153,8 @@ func (g *gateway) putPart(bucket, key, id string, number int32, b body) (*record
 	b.sum.Algorithm, b.isPart = algorithm, true
 	if err := g.store(g.objectName(bucket, key), b, part); err != nil {
 		return nil, checksum{}, err
+	} else if err := g.enrolPart(bucket, key, id, number); err != nil {
+		return nil, checksum{}, err
 	} else if err := g.commitRecord(part, archive.Commit{Name: g.partName(id, number), Provisional: true}); err != nil {
 		return nil, checksum{}, err // if it stays, it may be a retry's by now, and a completion confirms its chunks in any case
 	}
@@ -161,6 +163,19 @@ func (g *gateway) putPart(bucket, key, id string, number int32, b body) (*record
 		_, _ = g.blocks.Delete(g.lasting, g.partName(id, number), client.PutOptions{})
 	}
 	return part, shown(), err
+}
+
+// enrolPart sees to it that a sweep finds a part, whatever a listing shows.
+func (g *gateway) enrolPart(bucket, key, id string, number int32) error {
+	through := archive.PartsThrough(int(number))
+	last := partStem(id, int32(through))
+	defer g.turns.take(last, true)()
+	if done, _ := g.enrolled.Get(last); done {
+		return nil
+	}
+	err := g.archive.EnrolParts(g.ctx, g.objectName(bucket, key), bucket, id, through)
+	g.enrolled.Put(last, err == nil)
+	return err
 }
 
 func (g *gateway) UploadPart(ctx context.Context, in *s3.UploadPartInput) (_ *s3.UploadPartOutput, err error) {

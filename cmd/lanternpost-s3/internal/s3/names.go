@@ -1,10 +1,6 @@
 package s3
 
-import (
-	"fmt"
-
-	"lanternpost.org/lanternpost/internal/wire/shelf"
-)
+import "lanternpost.org/lanternpost/internal/wire/shelf"
 
 // afterAll, appended to a prefix, comes after every name that begins with that.
 const afterAll = "\xff"
@@ -22,7 +18,7 @@ func (g *gateway) nameOf(stem string) string {
 func objectsOf(bucket string) string          { return shelf.Objects + bucket + "/" }
 func uploadsOf(bucket string) string          { return shelf.Uploads + bucket + "/" }
 func partsOf(id string) string                { return shelf.Parts + id + "/" }
-func partStem(id string, number int32) string { return fmt.Sprintf("%s%05d", partsOf(id), number) }
+func partStem(id string, number int32) string { return shelf.PartStem(id, int(number)) }
 
 func (g *gateway) objectName(bucket, key string) string {
 	return g.nameOf(shelf.ObjectStem(bucket, key))

@@ -32,13 +32,14 @@ import (
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/shelf"
 )
 
 const (
 	region = "us-east-1"
 
 	maxConnections, maxRequests = 4096, 1024
-	maxParts                    = 10_000
+	maxParts                    = shelf.MaxParts
 	// maxObjectBytes is the most that the front end can send back. It matters only in a program of 32 bits.
 	maxObjectBytes = math.MaxInt
 	maxKeyBytes    = 1024
@@ -69,6 +70,7 @@ type shared struct {
 
 	buckets     *recent.Map[string, *bucket]
 	shelved     *recent.Map[string, string] // names, by their stems
+	enrolled    *recent.Map[string, bool]   // the parts that are known to be in their objects' rosters
 	bucketReads singleflight.Group
 	records     *recent.Cache[revisionOf, *record] // without their content
 	turns       turns
@@ -82,7 +84,7 @@ func Serve(ctx context.Context, c *client.Client, timeout time.Duration, keys ho
 	defer stop()
 	g := &gateway{ctx: calls, shared: &shared{
 		room: room{ask: c.Usage}, lasting: calls, log: log, owner: keys.Access, blocks: bounded{c.AllowCaveats(), timeout}, archive: archive.New(c, timeout),
-		shelved: recent.New[string, string](namesKept),
+		shelved: recent.New[string, string](namesKept), enrolled: recent.New[string, bool](maxRequests),
 		buckets: recent.New[string, *bucket](maxRequests), records: recent.NewCache[revisionOf, *record](recordCacheBytes),
 	}}
 	g.archive.Cache = archive.NewCache(chunkCacheBytes)

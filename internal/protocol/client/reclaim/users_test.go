@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -89,7 +88,7 @@ func TestNoErasureRestsOnAListing(t *testing.T) {
 	}
 }
 
-// sweepPastAnUnlistedPart has the copy stand for a part of an open upload, which is in no roster. It reports
+// sweepPastAnUnlistedPart has the copy stand for a part of an open upload that no roster leads to. It reports
 // whether the part's chunk is kept, and whether the owner has been written, which fails a completion that has seen the chunk.
 func sweepPastAnUnlistedPart(t *testing.T) (kept, fenced bool) {
 	s, newSweep := buriedAndNeededAgain(t)
@@ -107,14 +106,5 @@ func sweepPastAnUnlistedPart(t *testing.T) (kept, fenced bool) {
 func TestNoUploadCanBeCompletedOverTheErasureOfAnUnlistedPart(t *testing.T) {
 	if kept, fenced := sweepPastAnUnlistedPart(t); !kept && !fenced {
 		t.Error("the chunk is erased, and a completion's condition still holds")
-	}
-}
-
-func TestAnUnlistedPartKeepsItsChunks(t *testing.T) {
-	if knownbug.Open(t, "archive-3300", "the part's chunk is erased") {
-		return
-	}
-	if kept, _ := sweepPastAnUnlistedPart(t); !kept {
-		t.Error("the part's chunk is erased")
 	}
 }
