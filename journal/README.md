@@ -325,6 +325,7 @@ These were fixed after `df229703`:
 - [stewards-841](bugs/stewards-841.md): A cancellation hurried a pending raise of the level
 - [stewards-842](bugs/stewards-842.md): The advice on `--without` did not say that writes can stay stopped
 - [stewards-843](bugs/stewards-843.md): A peer confirmed a lodged epoch before it had saved it
+- [stewards-5000](bugs/stewards-5000.md): After a power cut, stewards waited for peers that only another's ledger named
 - [stewards-660](bugs/stewards-660.md): Stewards that remember votes which nobody holds any more stop the ledger
 - [reads-623](bugs/reads-623.md): An early backup of a home could not read its collection while the stewards were down
 - [archive-431](bugs/archive-431.md): Each stalled reader of a list of folders holds a whole list in memory

@@ -3,6 +3,8 @@ package steward_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -37,6 +39,18 @@ func (n *network) waitForPeers(token *record.Token, stewards ...*daemon) {
 	n.eventually("wait for the peers", waiting)
 	time.Sleep(20 * n.genesis.Timing.Heartbeat.Std())
 	n.must(waiting())
+}
+
+func (n *network) testify(from rpc.Caller, to ...*daemon) {
+	for _, d := range to {
+		insist[*wire.Waiting](n, n.client, d, new(wire.AskWaiting)) // until it serves, it is busy and hears nothing
+		n.eventually("send a heartbeat", func() error {
+			if _, err := call[*wire.Lease](from, d, new(wire.Heartbeat)); err != nil && !errors.Is(err, wire.ErrBusy) {
+				return err
+			}
+			return nil
+		})
+	}
 }
 
 // There is no peer to give the backups away.
@@ -96,28 +110,53 @@ func TestAfterAColdStartTheStewardsWaitForHalfOfThePeersAndForNoStranger(t *test
 	})
 	n.stopAll()
 	n.launch(n.stewards...)
-	testify := func(from rpc.Caller, to ...*daemon) {
-		for _, d := range to {
-			n.eventually("send a heartbeat", func() error {
-				if _, err := call[*wire.Lease](from, d, new(wire.Heartbeat)); err != nil && !errors.Is(err, wire.ErrBusy) {
-					return err
-				}
-				return nil
-			})
-		}
-	}
 	for range 4 {
-		testify(n.newNode(proof.NewSecret()), n.stewards...)
+		n.testify(n.newNode(proof.NewSecret()), n.stewards...)
 	}
 	n.waitForPeers(n.newInvitation(), n.stewards...)
 
-	testify(peers[1], n.stewards[:2]...) // the other two go by those
+	n.testify(peers[1], n.stewards[:2]...) // the other two go by those
 	n.register(n.stewards[3])
 
 	// One steward that restarts among voting ones needs no peer.
 	peers[0].silence()
 	n.stewards[0].stop()
 	n.start(n.stewards[0])
+}
+
+// A power cut leaves that if it comes just after the one has applied the block. The three may then remember all their votes.
+func TestStewardsFetchTheBlocksThatNameThePeersAndVoteOnlyOnceTheyHearThose(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for name, remembers := range map[string]bool{"three remember their votes": true, "three are backups": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t)
+			first, others := n.stewards[0], n.stewards[1:]
+			n.start(n.stewards...)
+			restore := n.backUpAll(n.stewards)
+			p := n.join(first, 1)[0]
+			p.silence()
+			n.stopAll()
+			for _, d := range others {
+				const signed = "consensus/signed.json"
+				lastVote := filepath.Join(d.config.Dir, signed)
+				if restore(d); remembers {
+					n.must(os.Rename(lastVote, filepath.Join(d.config.Dir, signed)))
+				}
+			}
+			log := others[0].transcribe()
+			n.launch(n.stewards...)
+			n.testify(p, first)
+			n.eventually("fetch the blocks", func() error { return log.has("fetching the blocks") })
+			n.waitForPeers(n.newInvitation(), others...)
+			if _, err := call[*wire.Ledger](n.client, first, new(wire.AskLedger)); err == nil {
+				t.Fatal("a block has been agreed, and only one steward has heard the peer")
+			}
+			n.testify(p, others...)
+			n.register(others[2])
+		})
+	}
 }
 
 func TestADecisionIsWitnessedOnlyOnceTwoThirdsOfThePeersHoldIt(t *testing.T) {

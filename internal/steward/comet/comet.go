@@ -175,7 +175,8 @@ func (e *Engine) Height() int64 { return e.book.Load().Height }
 
 // A run of consensus that ends in one of these is followed by another.
 var (
-	errLeftBehind = errors.New("left behind") // the next starts from a checkpoint just fetched
+	errLeftBehind = errors.New("left behind")                    // the next starts from a checkpoint just fetched
+	errPeersHeard = errors.New("the wait for the peers is over") // the next may sign
 	errSetBack    = errors.New("the wall clock was set back")
 	errNeeded     = errors.New("a block cannot be agreed without this steward") // the next may go on from its last vote
 	errHalted     = errors.New("consensus halted")                              // the next checks the disk first
@@ -218,7 +219,7 @@ func (e *Engine) Run(ctx context.Context) error {
 			e.Log.Error("this steward "+council.Explain(e.Waiting()), "block", e.Height())
 			<-ctx.Done()
 			return nil
-		case errors.Is(err, errLeftBehind):
+		case errors.Is(err, errLeftBehind), errors.Is(err, errPeersHeard):
 		case errors.Is(err, errDropped):
 			e.Log.Warn("restarting consensus", "err", err)
 		case errors.Is(err, errShort):
@@ -289,7 +290,7 @@ func (e *Engine) runOnce(parent context.Context) (err error) {
 	// Only now does the machine hold all of this steward's history, which a checkpoint must not contradict.
 	if err = e.fetchCheckpoint(link, reports, e.Height()); err == nil && cold {
 		e.machine.AwaitWitnesses(ctx)
-		err = e.awaitPeers(link)
+		err = e.awaitPeers(link, node)
 	}
 	if err != nil {
 		return errors.Join(err, node.EventBus().Stop(), node.ProxyApp().Stop()) // the parts that run before the node is started
@@ -301,20 +302,24 @@ func (e *Engine) runOnce(parent context.Context) (err error) {
 		return fmt.Errorf("start consensus on %s: %w", e.Listen, err)
 	}
 	defer node.stop()
-	e.attach(d, node)
 
 	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	tasks.Go(func() { node.keepConnected(ctx) })
+	tasks.Go(func() { d.limitLog(ctx) })
+	if node.signer.mute { // to the others it is still starting
+		fail(cmp.Or(e.awaitPeers(link, node), errPeersHeard))
+		return context.Cause(ctx)
+	}
+	e.attach(d, node)
 	tasks.Go(func() { e.send(ctx, node) })
 	tasks.Go(func() { node.endStuckRounds(ctx, fail) })
-	tasks.Go(func() { d.limitLog(ctx) })
 	tasks.Go(func() {
 		if err := e.watchForEpochs(rpc.NewLink(ctx, e.Caller)); err != nil {
 			fail(err)
 		}
 	})
 	fail(e.watchForLag(link, d, node))
-	tasks.Wait()
 	return context.Cause(ctx)
 }
 

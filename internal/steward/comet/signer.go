@@ -31,15 +31,20 @@ type signer struct {
 	syncDir func(string) error
 	rounds  *consensus.State // read without its lock, which CometBFT holds whenever it has something signed
 	mu      sync.Mutex       // for the record of the last signature
+	mute    bool             // set before the node starts, if that is only to fetch blocks; see awaitPeers
 }
 
 // errDecided refuses a signature that nobody needs: an epoch exists that the
 // machine has yet to make, so the block in question was decided long ago.
 var errDecided = errors.New("this steward's ledger is behind a signed epoch")
 
+var errMute = errors.New("this steward waits for the peers")
+
 // refusal returns why the steward signs nothing just now, or nil.
 func (s *signer) refusal() error {
 	switch {
+	case s.mute:
+		return errMute
 	case s.engine.behind():
 		return errDecided
 	case s.engine.foundShort.Load():

@@ -177,7 +177,10 @@ var errShort = errors.New("an epoch shows that the ledger goes on beyond what th
 // awaitPeers takes no silence for a sign that this ledger is the newest. It returns once the peers have borne that out, or an honest
 // steward is voting, which has been through this wait itself. It returns errShort if an epoch shows the opposite.
 // A steward that has no ledger is founding one, or else gets it from others.
-func (e *Engine) awaitPeers(l rpc.Link) error {
+//
+// The peers who run may be named only in blocks that this steward lacks. If one who votes may hand those out, it mutes
+// the node and returns. The caller starts that node to fetch them, and waits again.
+func (e *Engine) awaitPeers(l rpc.Link, node *running) error {
 	defer e.standing.wait(wire.NoWait, nil)
 	for warnAt := l.Now(); e.untested.Load() && e.Height() > 0 && !e.machine.Attested(); {
 		if e.behind(); e.foundShort.Load() {
@@ -186,6 +189,10 @@ func (e *Engine) awaitPeers(l rpc.Link) error {
 			e.Log.Warn("going on without the word of half of the peers, as --without-peers says. Leave the flag out of the next start")
 			return nil
 		} else if reports, _ := e.poll(l, false); !e.isCold(reports) {
+			return nil
+		} else if !node.signer.mute && e.Height() < e.shown.Load() && slices.ContainsFunc(reports, func(r report) bool { return r.Voting }) {
+			e.Log.Info("fetching the blocks that other stewards have shown, which may name more peers", "block", e.shown.Load())
+			node.signer.mute = true
 			return nil
 		}
 		if e.standing.wait(wire.WaitForPeers, nil); !l.Now().Before(warnAt) {
