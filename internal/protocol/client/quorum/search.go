@@ -18,13 +18,19 @@ const (
 	// searchWidth is how many peers are asked the way at once. In a storm a fifth of all peers are
 	// dead or lying, and all of five are so for one search in 3,000, which is beyond even p99.9.
 	searchWidth = 5
-	// stewardsWave is the first wave that goes to the stewards too, unless there is nobody else to ask.
-	stewardsWave = 3
+	// guideWaves are enough for a search that peers are answering: the first, and two of twice the width.
+	// The stewards are asked only after those, unless there is nobody else to ask.
+	guideWaves = 3
+	// longestLull bounds the wait between two waves, so that a search still gets through all that a client remembers within ten seconds.
+	longestLull = time.Second
 )
 
 // A search finds the route to one block. It asks several guides at once, each of which has the whole
 // directory, and asks every member that any of them names for the charter. It believes only that.
-// If none of them answers in time it asks twice as many, and so on.
+// If they do not show the way in time it asks twice as many, and then as many again.
+//
+// Guides that are late look like guides that have gone, and whatever makes them late does so for all readers at once.
+// So a search that hears too few asks ever more seldom, and one that has heard enough does not go on to all that it knows.
 //
 // It does no waiting of its own, so that a read can run beside it and share its round trips.
 type search struct {
@@ -103,15 +109,18 @@ func (s *search) lineUp(members []proof.Contact) {
 // wave asks more guides, and reports whether there were any left. The stewards and
 // those who have been silent come last, so that they are off the path of any call that others can serve.
 func (s *search) wave() bool {
-	before := s.waiting
-	for ; len(s.queue) > 0 && s.waiting < before+searchWidth<<min(s.waves, 4); s.queue = s.queue[1:] {
+	before, width := s.waiting, searchWidth<<min(s.waves, 1)
+	if s.waves >= guideWaves && s.heardEnough() {
+		width = 0
+	}
+	for ; len(s.queue) > 0 && s.waiting < before+width; s.queue = s.queue[1:] {
 		if s.peers.Get(s.queue[0].ID).Silent {
 			s.silent = append(s.silent, s.queue[0])
 		} else {
 			s.askGuide(s.queue[0])
 		}
 	}
-	if s.waves++; s.waves >= stewardsWave || s.waiting == before {
+	if s.waves++; s.waves > guideWaves || s.waiting == before {
 		for _, steward := range s.verifier.Council() {
 			s.askGuide(steward.Contact)
 		}
@@ -136,8 +145,17 @@ func (s *search) ask(p *place) {
 	s.link.Ask(p.Contact, s.request, callTimeout)
 }
 
+// heardEnough reports whether there is a route, and more have named its members than a cohort can have liars.
+func (s *search) heardEnough() bool { return s.best != noRoute && len(s.voters) > s.genesis.Faults() }
+
 // overdue returns when those who have been asked have had long enough.
-func (s *search) overdue() time.Time { return s.askedAt.Add(s.peers.Patience(flow.Peer{})) }
+func (s *search) overdue() time.Time {
+	patience := s.peers.Patience(flow.Peer{})
+	if s.waves > 1 && len(s.queue) > 0 && !s.heardEnough() {
+		patience = max(patience, min(patience<<min(s.waves-1, 8), longestLull))
+	}
+	return s.askedAt.Add(patience)
+}
 
 // widen sends another wave if that is due. It returns when to call it again, or zero if
 // everybody has been asked and nobody is worth waiting for. With no route at all, anybody is.

@@ -275,3 +275,47 @@ func TestAReadDoesNotCountOnAFormerMemberThatGuidesStillName(t *testing.T) {
 		}
 	}
 }
+
+// crowd gives the reader as many guides and seeds as it can have, and returns a client that remembers them.
+func (w *wayfarer) crowd() *quorum.Client {
+	for i := len(w.memory.Guides); i < 96; i++ {
+		if guide := (proof.Contact{ID: proof.Key{byte(i), 1}}); i < 64 {
+			w.memory.Guides = append(w.memory.Guides, quorum.Guide{Contact: guide, RTT: w.memory.Anyone})
+		} else {
+			w.net.Genesis.Seeds = append(w.net.Genesis.Seeds, guide)
+		}
+	}
+	client := quorum.NewClient(w.net.Verifier(), 8, nil)
+	client.Recall(&w.memory)
+	return client
+}
+
+func TestAReaderWhoseGuidesAreAllLateAsksFewMoreAndNoSteward(t *testing.T) {
+	w := newWayfarer()
+	client, asked := w.crowd(), 0
+	link := rpctest.NewLink(w.net.Now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+		if w.cohort.Charter.Seat(to.ID) < 0 {
+			asked++
+		}
+		reply, delay := w.answer(to, request)
+		if reply != nil {
+			delay += 10 * farTrip
+		}
+		return reply, delay
+	})
+	if _, err := client.Read(link, quorum.Read{Block: w.newest.Proof.Proposal.Block()}); err != nil || asked > 25 || w.stewardsAsked {
+		t.Errorf("it asked %d guides; the stewards too: %v; error: %v", asked, w.stewardsAsked, err)
+	}
+}
+
+func TestAReaderFindsItsLastLiveGuideWithTheStewardsDown(t *testing.T) {
+	w := newWayfarer()
+	client, start := w.crowd(), w.net.Now.Std()
+	w.guides = make([]func() *wire.Located, 96)
+	w.guides[63] = func() *wire.Located { return hints(routeAt(w.cohort, "here")) }
+	link := rpctest.NewLink(start, time.Minute, w.answer)
+	got, err := client.Read(link, quorum.Read{Block: w.newest.Proof.Proposal.Block()})
+	if took := link.Now().Sub(start); err != nil || !got.Fresh || took > 10*time.Second || !w.stewardsAsked {
+		t.Errorf("the read took %v; fresh %v, stewards asked %v, error %v", took, got.Fresh, w.stewardsAsked, err)
+	}
+}
