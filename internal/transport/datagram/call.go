@@ -269,7 +269,9 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 		return effects{}
 	}
 	p.state, p.heard, p.cookie = up, now, a.cookie
-	c.noteHeard(now)
+	if c.noteHeard(now); !p.common {
+		c.witness = p
+	}
 	if !call.answered {
 		c.time(call, a.kind == wait, now)
 	}
@@ -460,7 +462,7 @@ func (c *Client) blamesPath(call *call, now time.Time) bool {
 		return false // nobody answers that quickly just now
 	case call.reply != nil || call.repeated:
 		return true // answers of one packet prove little if the reply itself does not come
-	case p.workedLately(now) && c.heard.After(call.started):
+	case p.workedLately(now) && c.heard.After(call.started), c.mayBeStalled(p, now):
 		// Datagrams reach others, so the target is likely dead or swamped.
 		// A steward would be no better off if all its callers turned to dialling it.
 		return false

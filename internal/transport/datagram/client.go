@@ -62,6 +62,7 @@ type Request struct {
 	Trial func(over func())
 	// Patient has the request repeated later and less often. It is for one that a whole network sends to the same node,
 	// where a second's queue would otherwise bring four times the packets, and so never end.
+	// From then on, that node's silence is not by itself a reason to dial it.
 	Patient bool
 
 	ping bool // see [Client.Ping]
@@ -86,6 +87,7 @@ type Client struct {
 	silence silence
 	loss    lossMeter
 	heard   time.Time // when anybody last answered
+	witness *path     // the last to answer that is not common, or nil
 	timer   *time.Timer
 	alarm   time.Time // when it fires; zero if it is not set
 
@@ -143,6 +145,7 @@ func (c *Client) Go(r Request) {
 	now := time.Now()
 	var todo, probe effects
 	c.mu.Lock()
+	p.common = p.common || r.Patient
 	p.forgive(now)
 	switch {
 	case c.calls == nil:
@@ -243,6 +246,7 @@ func (c *Client) tick() {
 	c.mu.Lock()
 	now := time.Now()
 	c.alarm = time.Time{}
+	doubt := false
 	for _, call := range c.calls {
 		if now.Before(call.lookAt) {
 			c.wakeAt(call.lookAt, now)
@@ -251,7 +255,11 @@ func (c *Client) tick() {
 		if c.beginsTrial(call, now) && call.Trial != nil {
 			todo = append(todo, effects{trial: call.trial()})
 		}
+		doubt = doubt || c.needsWitness(call, now)
 		todo = append(todo, c.look(call, now))
+	}
+	if doubt {
+		todo = append(todo, c.probe(c.witness, now))
 	}
 	todo = append(todo, c.admit(now)...)
 	c.mu.Unlock()

@@ -52,6 +52,7 @@ type path struct {
 	heard   time.Time // when it last answered, and cookie came
 	probed  time.Time
 	probing bool
+	common  bool         // a whole network calls it; see [Request.Patient]
 	failed  time.Time    // when it was last given up
 	dialled time.Time    // when it was last tried by stream, because nothing answered
 	trials  atomic.Int32 // such tries that are under way

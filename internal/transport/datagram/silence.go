@@ -8,6 +8,9 @@ import "time"
 // that all did that would keep it so, long after the cause had gone. So while nothing answers, a client has its user
 // try one target at a time, ever more seldom, and its datagrams go on meanwhile. If such a trial gets through before any
 // datagram has, the fault is in the client's own line, and all calls go by stream until some probe is answered.
+//
+// The stewards are all that an idle peer calls, and they stall together, for all peers at once. So before it
+// dials one of those, a client probes some other node, its witness. If that answers, the line is sound.
 
 const (
 	// trialAfter is the silence after which a client that has never had an answer makes its first trial.
@@ -67,12 +70,24 @@ func (c *Client) beginsTrial(call *call, now time.Time) bool {
 		return false
 	}
 	c.silence.nextTrial = now.Add(firstTrialGap << min(c.silence.trials, maxTrialShift))
-	if !c.heard.IsZero() && !c.severalAreSilent() {
+	if !c.heard.IsZero() && (!c.severalAreSilent() || c.mayBeStalled(call.path, now)) {
 		return false
 	}
 	c.silence.trials++
 	call.path.dialled = now
 	return true
+}
+
+// mayBeStalled reports whether a target's silence is no sign of a blocked line: it is common, it has worked lately, and no witness has been silent too.
+func (c *Client) mayBeStalled(p *path, now time.Time) bool {
+	w := c.witness
+	return p.common && p.workedLately(now) && (w == nil || !w.probed.After(c.heard) || now.Sub(w.probed) < c.longSilence())
+}
+
+// needsWitness reports whether a call is a reason to probe the witness now.
+func (c *Client) needsWitness(call *call, now time.Time) bool {
+	w := c.witness
+	return call.path.common && w != nil && !w.probed.After(c.heard) && c.metSilence(call) && now.Sub(call.started) >= c.longSilence()
 }
 
 // trial returns the function that makes a call's trial, which counts as under way from now on.

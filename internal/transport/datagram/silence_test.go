@@ -59,6 +59,45 @@ func TestASlowNetworkIsNotTakenForABlockedOne(t *testing.T) {
 	}
 }
 
+func TestSilentStewardsAreDialledOnlyOnceAnotherNodeIsSilentToo(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		witness, answers bool
+		firstTrial       time.Duration
+	}{
+		"the peer knows nobody else":      {},
+		"a neighbour answers":             {witness: true, answers: true},
+		"the neighbour is silent as well": {witness: true, firstTrial: 2 * blockedAfter},
+	} {
+		client := silentCalls(4)
+		client.heard = epoch.Add(-ms)
+		for _, call := range client.calls {
+			call.path.common, call.path.heard, call.retries = true, client.heard, 1
+		}
+		if c.witness {
+			client.witness = new(path)
+		}
+		var firstTrial time.Duration
+		probes, now := 0, epoch
+		for ; now.Before(epoch.Add(10 * time.Second)); now = now.Add(25 * ms) {
+			for _, call := range client.calls {
+				if client.beginsTrial(call, now) && firstTrial == 0 {
+					firstTrial = now.Sub(epoch)
+				}
+				if client.needsWitness(call, now) {
+					if probes, client.witness.probed = probes+1, now; c.answers {
+						client.noteHeard(now.Add(ms))
+					}
+				}
+			}
+		}
+		blamed := client.blamesPath(client.calls[0], now)
+		if firstTrial != c.firstTrial || blamed != (c.firstTrial > 0) || probes > 1 {
+			t.Errorf("%s: the first trial came after %v, and %d probes; the path is blamed: %v", name, firstTrial, probes, blamed)
+		}
+	}
+}
+
 func TestAllCallsTurnToStreamsOnlyIfATrialBeatsEveryDatagram(t *testing.T) {
 	asked := epoch.Add(trialAfter)
 	for _, datagramFirst := range []bool{false, true} {
