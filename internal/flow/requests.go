@@ -14,10 +14,11 @@ var QueueRefusal = &wire.Failure{Reason: wire.ErrBusy, Detail: "more calls are w
 // MaxCalls bounds the calls of each class that a node holds at once: so many for strangers, and as many for the nodes that it knows.
 var MaxCalls = [wire.Classes]int{wire.Read: 8192, wire.Write: 4096, wire.Control: 16384, wire.Repair: 1024}
 
-// Two kinds of request have classes of their own in the queue.
+// Three kinds of request have classes of their own in the queue.
 const (
 	commitClass = int(wire.Classes) + iota // the last step of a write, to refuse which would waste the votes
 	leaseClass                             // a heartbeat of an admitted peer, without which its cohorts stop
+	seatClass                              // what such a peer must ask a steward before it can take over, for which a cohort's writers wait
 )
 
 // HeartbeatsPerCall admitted peers' heartbeats take the memory of one other call. The queue then holds over a second's worth from 100,000.
@@ -48,6 +49,7 @@ func NewRequestQueue[T any]() *Queue[T] {
 		wire.Control: {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
 		wire.Repair:  {Weight: 1, Target: time.Second, MaxQueued: MaxCalls[wire.Repair] / 2, MaxRunning: repairsAtOnce},
 		leaseClass:   {Weight: 1024, Target: 2 * time.Second, MaxQueued: HeartbeatsPerCall * MaxCalls[wire.Control] / 4, AtOnce: heartbeatsAtOnce},
+		seatClass:    {Weight: 256, Target: 2 * time.Second, MaxQueued: MaxCalls[wire.Control] / 2},
 		commitClass:  {Weight: 8, Target: time.Second, MaxQueued: MaxCalls[wire.Write] / 4, MaxRunning: writesAtOnce},
 	}...)
 }
@@ -65,6 +67,8 @@ func RequestItem[T any](arrived time.Time, work T, from Account, class wire.Clas
 		it.Class = commitClass // to refuse it would make work for repair
 	} else if from.Known && rpc.Is[*wire.Heartbeat](request) {
 		it.Class, it.Cost = leaseClass, baseCosts[wire.Read]+length
+	} else if from.Known && (rpc.Is[*wire.FetchSeat](request) || rpc.Is[*wire.AskLeases](request)) {
+		it.Class, it.Cost = seatClass, baseCosts[wire.Read]+length
 	} else if !from.Known && isOfHandover(request) {
 		it.Class = int(wire.Repair)
 	}

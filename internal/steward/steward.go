@@ -122,6 +122,11 @@ func Run(ctx context.Context, c Config) error {
 	node, err := transport.New(transport.Config{
 		Network: c.Genesis.Network, Identity: identity, Listen: c.Listen, Announce: c.Announce, MaxConnections: maxConnections, Log: c.Log,
 		Knows: func(id proof.Key) bool { s := serving.Load(); return s != nil && s.knows(id) },
+		Shed: func(from proof.Key, request wire.Message) { // a peer is not to blame for this steward's load
+			if s := serving.Load(); s != nil && rpc.Is[*wire.Heartbeat](request) {
+				s.peerServer.Hear(from)
+			}
+		},
 		Landmarks: func() (fellows []proof.Contact) {
 			if s := serving.Load(); s != nil {
 				for _, fellow := range s.verifier.Council() {

@@ -93,6 +93,8 @@ type Config struct {
 	Peers *flow.Peers
 	// Waited, if set, is told how long each live read or write waited for a processor.
 	Waited func(time.Duration)
+	// Shed, if set, is told of each request that a known node has surely sent, and that is refused for want of room or time. It must not block.
+	Shed func(from proof.Key, request wire.Message)
 }
 
 // A Node makes calls and, once given a handler, answers them.
@@ -111,6 +113,7 @@ type Node struct {
 	lastUsed   *recent.Map[pipelineKey, time.Time] // of pipelines that were closed as idle
 	names      *names
 	waited     func(time.Duration)
+	shed       func(proof.Key, wire.Message)
 	redundant  func(wire.Message) bool
 	suspect    func(ma.Multiaddr) // makes handshakes scarce there
 	handler    atomic.Pointer[rpc.Handler]
@@ -184,6 +187,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 		await:     c.Await,
 		crowded:   c.Crowded,
 		waited:    c.Waited,
+		shed:      c.Shed,
 		redundant: c.Redundant,
 		log:       cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		batchers:  recent.New[pipelineKey, *batcher](maxRemembered),

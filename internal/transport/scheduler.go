@@ -189,7 +189,9 @@ func (s *scheduler) finish(j *job, reply wire.Message) (sent int) {
 }
 
 func (s *scheduler) refuse(j *job, cause flow.Cause, refusal *wire.Failure) {
-	s.node.counters.Count(cause)
+	if s.node.counters.Count(cause); j.account.Known && s.node.shed != nil {
+		s.node.shed(j.from, j.request)
+	}
 	s.finish(j, refusal)
 	s.followUp(j)
 }

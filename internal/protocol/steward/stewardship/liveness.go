@@ -95,7 +95,7 @@ func (s *Server) listenedFor(now time.Time) time.Duration {
 // StartListening forgets who has been heard. A steward calls it once it has caught up.
 func (s *Server) StartListening() { s.liveness.restart(s.Now()) }
 
-// Hear notes a sign of life other than a heartbeat, such as an enrolment.
+// Hear notes a sign of life other than a heartbeat that was served, such as an enrolment.
 func (s *Server) Hear(peer proof.Key) { s.liveness.hear(peer, sign{at: s.Now()}) }
 
 // Tick tells the server that the steward is running. It must be called at least twice in a heartbeat.
