@@ -39,7 +39,7 @@ func TestAPeerWhoseHomeHangsIsOutOfServiceThoughItsStoreIsIdle(t *testing.T) {
 		}
 	}
 	routes := make(stalling)
-	hang("the routes", func() { _ = p.saveRoutes(routes) }, func() { close(routes) })
+	hang("the routes", func() { _ = p.saveRoutes(home.DirectoryPath(p.config.Dir), routes) }, func() { close(routes) })
 
 	p.witnessing.Lock()
 	hang("the epochs", p.keepWitness, p.witnessing.Unlock)

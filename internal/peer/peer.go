@@ -28,7 +28,6 @@ import (
 	"lanternpost.org/lanternpost/internal/protocol/peer/repair"
 	"lanternpost.org/lanternpost/internal/storage/findingsfile"
 	"lanternpost.org/lanternpost/internal/storage/home"
-	"lanternpost.org/lanternpost/internal/storage/routefile"
 	"lanternpost.org/lanternpost/internal/storage/store"
 	"lanternpost.org/lanternpost/internal/transport"
 	"lanternpost.org/lanternpost/internal/wire"
@@ -200,32 +199,11 @@ func (p *Peer) assemble(invitation *record.Token) {
 		Verifier: p.verifier, Store: p.store, Directory: p.directory, Findings: p.findings.Book, Caller: p.caller, Log: c.Log,
 		Uptime: uptime.Now, Now: time.Now, Date: c.Now, Pacer: p.pacer, HoldVote: p.holdVote, Uplink: p.node.Uplink,
 		AsStranger: p.asStranger, SaveFindings: p.syncFindings, SaveEpochs: p.saveWitness, Release: release.Name(), MarkLost: p.markLost,
-		Watcher: c.Watcher,
-		SaveRoutes: func(routes []wire.Route, saved *directory.Saved) error {
-			return p.saveRoutes(&savedRoutes{routes, *saved})
-		},
+		Watcher: c.Watcher, SaveRoutes: p.keepRoutes,
 	})
 	p.member, p.repairer, p.agent = p.protocol.Member, p.protocol.Repairer, p.protocol.Agent
-	if saved := new(savedRoutes); routefile.Load(home.DirectoryPath(c.Dir), p.verifier, saved) {
-		p.agent.Restore(saved.routes, &saved.directory)
-	}
+	p.agent.Restore(loadRoutes(c.Dir, p.verifier))
 	p.hot = p.newHot()
-}
-
-func (p *Peer) saveRoutes(routes codec.Value) error {
-	defer p.store.Beside()()
-	return routefile.Save(home.DirectoryPath(p.config.Dir), p.verifier, routes)
-}
-
-// savedRoutes is what lets a peer that restarts find the others, and show readers the way, with no steward.
-type savedRoutes struct {
-	routes    []wire.Route
-	directory directory.Saved
-}
-
-func (s *savedRoutes) Code(c *codec.Coder) {
-	codec.List(c, &s.routes, wire.MaxLeasesInAll)
-	s.directory.Code(c)
 }
 
 // asStranger lets an audit call from a new socket and under a new identity, as a reader does.

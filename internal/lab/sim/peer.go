@@ -138,7 +138,9 @@ func (p *peer) job(name string) *repair.Job {
 }
 
 func (p *peer) saveRoutes(routes []wire.Route, saved *directory.Saved) error {
-	p.routes, p.saved = routes, saved
+	if p.routes = routes; saved != nil {
+		p.saved = saved
+	}
 	return nil
 }
 

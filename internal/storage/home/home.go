@@ -25,6 +25,7 @@
 //	store.disks     where the store is mounted, if it has a disk to itself; the store keeps it
 //	store.id        which store that was, so that a replaced one is noticed
 //	store.mark      how far it had got, so that a rolled-back one is; store.mark.checked has the same with a checksum
+//	directory       who sits where, with the peer's own routes; directory.routes has those as they have been since
 //	findings        what the peer has to report (package findings)
 //	limits.json     how much disk and bandwidth its owner allows it
 //	reach.json      where it listens, and how else its owner wants it reached
@@ -81,6 +82,7 @@ func StoreIDPath(dir string) string   { return filepath.Join(dir, "store.id") }
 func MarkPath(dir string) string      { return filepath.Join(dir, "store.mark") }
 func TokenPath(dir string) string     { return filepath.Join(dir, "gateway.token") }
 
+func LaterRoutesPath(dir string) string  { return DirectoryPath(dir) + ".routes" }
 func CheckedMarkPath(dir string) string  { return MarkPath(dir) + ".checked" }
 func FormerStoresPath(dir string) string { return filepath.Join(dir, "store.former") }
 func LeavingPath(dir string) string      { return filepath.Join(dir, "leaving") }

@@ -48,6 +48,7 @@ type Config struct {
 
 	// SaveRoutes keeps what [Agent.Restore] is given after a restart, so that the peer
 	// can show readers the way while the ledger is down. That is durable on return, and calls do not overlap.
+	// The directory is nil if the one that was saved last is to stay.
 	SaveRoutes func([]wire.Route, *directory.Saved) error
 	// Moved is called when the peer has taken up a seat, or lost one.
 	Moved func(ch *proof.Charter)

@@ -20,7 +20,7 @@ const (
 type saver struct {
 	mu      sync.Mutex
 	onDisk  knowledge
-	due     time.Duration // the Uptime from which the directory alone is worth another write
+	due     time.Duration // the Uptime from which the directory is worth another write
 	failing bool
 }
 
@@ -55,21 +55,23 @@ func (a *Agent) keepSaved(task rpc.Task) {
 }
 
 // save returns once the routes that the peer knew at the call are on disk, or the disk has refused them, in which case
-// the next call tries again. Callers who come together share a write. The directory alone is saved if it is due, or the peer is stopping.
+// the next call tries again. Callers who come together share a write. The directory is saved too if it is due, or the peer is stopping.
 func (a *Agent) save(stopping bool) {
 	s := &a.saver
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	known, now := a.knowledge(), a.Member.Uptime()
-	if known.sameRoutes(s.onDisk) && (known.writes == s.onDisk.writes || now < s.due && !stopping) {
+	var table *directory.Saved
+	if known.writes != s.onDisk.writes && (now >= s.due || stopping) {
+		s.due, table = now+a.directoryCost(), a.Directory.Save()
+	} else if known.writes = s.onDisk.writes; known.sameRoutes(s.onDisk) {
 		return
 	}
 	var routes []wire.Route
 	for _, r := range known.routes {
 		routes = append(routes, *r)
 	}
-	s.due = now + a.directoryCost()
-	err := a.SaveRoutes(routes, a.Directory.Save())
+	err := a.SaveRoutes(routes, table)
 	if err == nil {
 		s.onDisk = known
 	} else if !s.failing {

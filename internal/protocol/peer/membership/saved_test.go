@@ -94,6 +94,28 @@ func TestAPeersFirstDirectoryIsSavedAtOnce(t *testing.T) {
 	})
 }
 
+// Among 40,000 peers the directory has 4 MB, and a peer takes over four times an hour.
+func TestANewRouteIsSavedWithoutADirectoryThatIsNotDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		synctest.Wait()
+		s.saver.mu.Lock()
+		s.saver.due, s.saver.onDisk.writes = time.Hour, s.Directory.Writes()+1
+		s.saver.mu.Unlock()
+		if err := s.Member.Learn(&s.route); err != nil {
+			t.Fatal(err)
+		}
+		for _, stopping := range []bool{false, true} {
+			s.save(stopping)
+			s.locked(func() {
+				if len(s.saved) != 1 || s.savedDirectory != nil != stopping {
+					t.Errorf("stopping %v: %d routes are saved, and the directory: %v", stopping, len(s.saved), s.savedDirectory != nil)
+				}
+			})
+		}
+	})
+}
+
 // This runs on the real clock, since a goroutine that waits for a lock would stop synctest's.
 func TestHeartbeatsGoOnAndTheTermWaitsWhileItsRouteIsBeingSaved(t *testing.T) {
 	t.Parallel()

@@ -85,7 +85,9 @@ func (s *stage) saveRoutes(routes []wire.Route, saved *directory.Saved) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.saved, s.savedDirectory, s.saves = routes, saved, s.saves+1
+	if s.saved, s.saves = routes, s.saves+1; saved != nil {
+		s.savedDirectory = saved
+	}
 	return nil
 }
 
