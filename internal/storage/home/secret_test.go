@@ -58,4 +58,9 @@ func TestEveryFileThatThisPackageNamesIsAHomesOwn(t *testing.T) {
 	if found < 20 {
 		t.Errorf("only %d names were found", found)
 	}
+	for _, path := range []string{LaterRoutesPath("home"), CheckedMarkPath("home")} { // which are named after others
+		if !Keeps(filepath.Base(path)) {
+			t.Errorf("ownNames lacks %s", filepath.Base(path))
+		}
+	}
 }
