@@ -251,7 +251,8 @@ func TestStewardWithAFlippedBitSaysSoAndCatchesUp(t *testing.T) {
 	matching := func(pattern string) (files []string) {
 		n.must(filepath.WalkDir(d.config.Dir, func(path string, e fs.DirEntry, err error) error {
 			name, _ := filepath.Rel(d.config.Dir, path)
-			if info, _ := e.Info(); !e.IsDir() && info.Size() > 0 && strings.Contains(name, pattern) && name != "identity.key" && !strings.Contains(name, "damaged") {
+			setAside := strings.Contains(name, "damaged") || strings.Contains(name, "replaced") // it never reads those again
+			if info, _ := e.Info(); !e.IsDir() && info.Size() > 0 && strings.Contains(name, pattern) && name != "identity.key" && !setAside {
 				files = append(files, path)
 			}
 			return err
