@@ -36,8 +36,8 @@ type Config struct {
 	Lost   func(peers []proof.Key, since time.Time) // told of lost copies
 	Log    *slog.Logger
 
-	// Filled is the peer that is kept for a fault with [scenario.Fault.Filled], or nil.
-	Filled *testbed.Node
+	// Filled are the peers that are kept for a fault with [scenario.Fault.Filled].
+	Filled []*testbed.Node
 
 	// AwaitAudits says that the run lasts until every peer that omits copies for good has been reported.
 	AwaitAudits bool

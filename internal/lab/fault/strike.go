@@ -63,9 +63,9 @@ func (s *strike) draw(ctx context.Context) error {
 		}
 	}
 	if s.Fault.Filled {
-		peers = []*testbed.Node{s.Injector.Filled}
+		peers = s.Injector.Filled
 	} else if !s.Shapes() {
-		peers = slices.DeleteFunc(slices.Clone(peers), func(n *testbed.Node) bool { return n == s.Injector.Filled })
+		peers = slices.DeleteFunc(slices.Clone(peers), func(n *testbed.Node) bool { return slices.Contains(s.Injector.Filled, n) })
 	}
 	if err := errors.Join(s.pick(peers, s.Scale.Of(s.Peers)), s.pick(s.Bed.Stewards(), s.Stewards)); err != nil {
 		return err

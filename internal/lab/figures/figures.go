@@ -148,6 +148,8 @@ type Setup struct {
 	CrowdRate float64 `json:"crowd_reads_per_s,omitempty"`
 	// ReadsServed is the least share of the reads that must not miss.
 	ReadsServed float64 `json:"reads_served_least,omitempty"`
+	// MostBusy, if set, is the share of its cores beyond which a machine counts as starved.
+	MostBusy float64 `json:"most_busy,omitempty"`
 }
 
 // CPU is the processor time used while the load ran, in seconds.

@@ -2,6 +2,9 @@ package figures
 
 import "slices"
 
+// MachineBusy is the gauge of the percentage of its cores that each machine did not leave idle during the load.
+const MachineBusy = "machine_busy_percent"
+
 // Gauges are samples, by name, of what each peer, steward or machine used.
 type Gauges map[string][]float64
 

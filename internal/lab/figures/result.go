@@ -85,6 +85,8 @@ func NewResult(p *Part, h *history.History, verdict *check.Result) *Result {
 	}
 	if r.Void = voidBecause(r.WANLateness); r.Void != "" && !p.Untimed {
 		r.Failures = append(r.Failures, "the run is void, since its delay line did not keep time")
+	} else if r.Void = cmp.Or(r.Void, p.starved()); r.Void != "" && !p.Untimed {
+		r.Failures = append(r.Failures, "the run is void, since its machines were starved")
 	}
 	if h.SampleOneIn > 1 {
 		r.setCalls(&p.Calls)

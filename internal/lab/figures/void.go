@@ -24,6 +24,29 @@ func voidBecause(line latency.Summary) string {
 	return ""
 }
 
+// starved returns why the machines of a run that limits their use were too few or too slow, or "" if they were not.
+// One in twenty may be over the limit, since a cohort does without two members in seven.
+func (p *Part) starved() string {
+	if p.MostBusy == 0 {
+		return ""
+	}
+	busy, over := p.Gauges[MachineBusy], 0
+	for _, percent := range busy {
+		if percent > 100*p.MostBusy {
+			over++
+		}
+	}
+	switch late := p.Calls.Lateness.Summary().P99; {
+	case len(busy) < p.Machines:
+		return fmt.Sprintf("only %d of the %d machines could tell how busy they were", len(busy), p.Machines)
+	case 20*over > len(busy):
+		return fmt.Sprintf("%d of the %d machines were over %.0f%% busy, where one in twenty may be", over, len(busy), 100*p.MostBusy)
+	case late > mostLateP99:
+		return fmt.Sprintf("calls began %.0f ms late at p99, where %d are allowed", late, mostLateP99)
+	}
+	return ""
+}
+
 // MarshalJSON leaves out the figures of a void run, so that no script can quote them.
 func (r *Result) MarshalJSON() ([]byte, error) {
 	if r.Void == "" {

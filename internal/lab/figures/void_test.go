@@ -58,3 +58,26 @@ func TestAnUntimedRunIsExcusedItsLatenessAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestARunOnStarvedMachinesIsVoidIfItsScenarioLimitsTheirUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		most           float64
+		measured, over int
+		late           time.Duration
+		void           bool
+	}{
+		"no limit":            {0, 40, 40, time.Second, false},
+		"two of forty over":   {0.7, 40, 2, time.Millisecond, false},
+		"three over":          {0.7, 40, 3, time.Millisecond, true},
+		"late calls":          {0.7, 40, 0, 30 * time.Millisecond, true},
+		"one is not measured": {0.7, 39, 0, time.Millisecond, true},
+	} {
+		p := &Part{Setup: Setup{Machines: 40, MostBusy: c.most}}
+		for i := range c.measured {
+			p.Gauges.Add(MachineBusy, map[bool]float64{true: 71, false: 69}[i < c.over])
+		}
+		if p.Calls.Lateness.Add(c.late, false); p.starved() != "" != c.void {
+			t.Errorf("%s: %q", name, p.starved())
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -43,6 +44,8 @@ type Result struct {
 	Stale bool
 	// BelowFloor says that it returned less than its own client had seen.
 	BelowFloor bool
+	// ByGateway says that it went through [Driver.Gateway].
+	ByGateway bool
 }
 
 // Missed reports whether the call counts as infinitely slow. A conflict is an answer.
@@ -61,15 +64,21 @@ type Driver struct {
 
 	// NewReader, if set, gives each read a network of its own in place of the client's shared one.
 	NewReader func(ctx context.Context, shared *client.Network, block proof.BlockID) (*client.Network, error)
+	// MaxNewReaders, if set, bounds those in progress. A read beyond it is a miss, and is not begun.
+	MaxNewReaders int64
+	// The share ByGateway of the clients read through Gateway instead.
+	Gateway   *client.Network
+	ByGateway float64
 
 	Damaged func(proof.BlockID) bool
 	// Quorumless, if set, decides [history.Call.Quorumless]. It is asked when a call is due, and again with its answer.
 	Quorumless func(block proof.BlockID, gap bool) bool
 	Report     func(*Result) // called concurrently
 
-	clients sync.Map // from a client's number to its *user
-	mu      sync.RWMutex
-	newest  map[history.Block]saved
+	newReaders atomic.Int64
+	clients    sync.Map // from a client's number to its *user
+	mu         sync.RWMutex
+	newest     map[history.Block]saved
 }
 
 // saved is the newest revision of a block that this machine has written.
@@ -88,11 +97,13 @@ func (d *Driver) newUser(network *client.Network) *user {
 	return &user{network.Client(d.Owner, f), f}
 }
 
+// scatter spreads one machine's client numbers, which have a stride, evenly over 32 bits.
+func scatter(number uint32) uint64 { return uint64(number * 0x9e3779b1) }
+
 func (d *Driver) user(number uint32) *user {
 	u, ok := d.clients.Load(number)
 	if !ok {
-		// Hashed, because one machine's client numbers have a stride.
-		network := d.Networks[uint64(number*0x9e3779b1)*uint64(len(d.Networks))>>32]
+		network := d.Networks[scatter(number)*uint64(len(d.Networks))>>32]
 		u, _ = d.clients.LoadOrStore(number, d.newUser(network))
 	}
 	return u.(*user)
@@ -216,7 +227,14 @@ func (d *Driver) finish(ctx context.Context, op Op, r *Result, block proof.Block
 // readNewest reads a block, and compares the answer with what this machine has saved and what the client has seen.
 func (d *Driver) readNewest(ctx context.Context, u *user, r *Result, block proof.BlockID, saved proof.Revision) {
 	floor, _ := u.floors.Get(block) // in memory, so it cannot fail
-	if d.NewReader != nil {
+	if r.ByGateway = float64(scatter(r.Client)) < d.ByGateway*(1<<32); r.ByGateway {
+		u = &user{d.Gateway.Client(d.Owner, u.floors), u.floors}
+	} else if d.NewReader != nil {
+		defer d.newReaders.Add(-1)
+		if d.newReaders.Add(1) > d.MaxNewReaders && d.MaxNewReaders > 0 {
+			d.refuse(r, errors.New("too many new readers in progress"))
+			return
+		}
 		network, err := d.NewReader(ctx, u.Network(), block)
 		if err != nil {
 			d.refuse(r, err)

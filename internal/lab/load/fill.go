@@ -4,6 +4,9 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/lab/fleet"
 )
 
 // fillClient is above the numbers of the load's clients and of those in any trace, and below those of the final readers.
@@ -20,6 +23,17 @@ func Fill(seed uint64, sizes []int, bytes int64, cohorts int, cohortOf func(name
 				if stored[c] += int64(mix.size(i)); !yield(Op{Client: fillClient, Verb: Put, Name: name, Size: mix.size(i)}) {
 					return
 				}
+			}
+		}
+	}
+}
+
+// FillUntil returns a share's writes of those of such blocks that are wanted, until some time.
+func FillUntil(mix Mix, share fleet.Share, end time.Time, wanted func(name string) bool) iter.Seq[Op] {
+	return func(yield func(Op) bool) {
+		for i := share.I; time.Now().Before(end); i += share.N {
+			if name := "fill-" + strconv.Itoa(i); wanted(name) && !yield(Op{Client: fillClient + uint32(share.I), Verb: Put, Name: name, Size: mix.size(i)}) {
+				return
 			}
 		}
 	}

@@ -77,15 +77,15 @@ func (r *runner) fillSeats(ctx context.Context) error {
 		return err
 	}
 	members := route.Charter.Members
-	r.filled = r.bed.Node(members[rand.NewPCG(r.Seed, 0xf111).Uint64()%uint64(len(members))].ID)
-	status, err := testbed.Ask[*wire.Status](ctx, r.bed, r.filled.Contact, &wire.AskStatus{})
+	r.filled = []*testbed.Node{r.bed.Node(members[rand.NewPCG(r.Seed, 0xf111).Uint64()%uint64(len(members))].ID)}
+	seats, err := r.seatsOf(ctx, r.filled[0])
 	if err != nil {
-		return fmt.Errorf("ask %v for its seats: %w", r.filled, err)
+		return err
 	}
 	cohorts := []proof.Prefix{route.Charter.Prefix}
-	for _, seat := range status.Seats {
-		if len(cohorts) < r.fill.seats && seat.Prefix != cohorts[0] {
-			cohorts = append(cohorts, seat.Prefix)
+	for _, seat := range seats {
+		if len(cohorts) < r.fill.seats && seat != cohorts[0] {
+			cohorts = append(cohorts, seat)
 		}
 	}
 	r.part.FilledSeats, r.part.SeatBytes = len(cohorts), r.fill.seatBytes
@@ -94,13 +94,9 @@ func (r *runner) fillSeats(ctx context.Context) error {
 	// At their own speed the downlinks would take a quarter of an hour. Peers measure only their uplinks,
 	// and these writers are not the load's, so nobody learns anything false.
 	defer r.bed.WidenDownlinks()()
-	network, err := r.bed.Dial()
+	writers, err := r.fillers()
 	if err != nil {
 		return err
-	}
-	writers := &load.Driver{
-		Networks: []*client.Network{network}, Owner: r.driver.Owner, Verifier: r.driver.Verifier, Timeout: r.driver.Timeout,
-		Origin: r.driver.Origin, Damaged: r.driver.Damaged, Report: r.driver.Report,
 	}
 	ops := load.Fill(r.Seed, r.Scenario.Load.Sizes, r.fill.seatBytes, len(cohorts), func(name string) int {
 		block := r.bed.Block(name)
@@ -110,6 +106,59 @@ func (r *runner) fillSeats(ctx context.Context) error {
 		return err
 	}
 	return r.awaitWhole(ctx)
+}
+
+// fillers returns a driver with a network of its own.
+func (r *runner) fillers() (*load.Driver, error) {
+	network, err := r.bed.Dial()
+	return &load.Driver{
+		Networks: []*client.Network{network}, Owner: r.driver.Owner, Verifier: r.driver.Verifier, Timeout: r.driver.Timeout,
+		Origin: r.driver.Origin, Damaged: r.driver.Damaged, Report: r.driver.Report,
+	}, err
+}
+
+func (r *runner) seatsOf(ctx context.Context, n *testbed.Node) (seats []proof.Prefix, _ error) {
+	status, err := testbed.Ask[*wire.Status](ctx, r.bed, n.Contact, &wire.AskStatus{})
+	if err != nil {
+		return nil, fmt.Errorf("ask %v for its seats: %w", n, err)
+	}
+	for _, seat := range status.Seats {
+		seats = append(seats, seat.Prefix)
+	}
+	return seats, nil
+}
+
+// fillDoomed draws the peers of the filled fault, as every machine does. It stores blocks in the seats of its own share of them for as long as the scenario says.
+func (r *runner) fillDoomed(ctx context.Context) error {
+	if r.Scenario.Load.FillDoomed == 0 {
+		return nil
+	}
+	founders, share := r.bed.Peers()[:r.scale.Peers], r.Fleet.Workers()
+	drawn := rand.New(rand.NewPCG(r.Seed, 0xf111)).Perm(len(founders))
+	var cohorts []proof.Prefix
+	for i, number := range drawn[:min(r.scale.Of(r.Scenario.Doomed()), len(drawn))] {
+		if r.filled = append(r.filled, founders[number]); share.Owns(i) {
+			seats, err := r.seatsOf(ctx, founders[number])
+			if err != nil {
+				r.Log.Warn("some seats are not filled", "err", err) // which the count of lost copies will show
+			}
+			cohorts = append(cohorts, seats...)
+		}
+	}
+	if len(cohorts) == 0 {
+		return nil
+	}
+	writers, err := r.fillers()
+	if err != nil {
+		return err
+	}
+	r.Log.Info("filling the seats of the doomed", "seats", len(cohorts))
+	defer r.gaugeRate("fill_writes_per_s")()
+	ops := load.FillUntil(r.work.mix, share, time.Now().Add(r.Scenario.Load.FillDoomed), func(name string) bool {
+		block := r.bed.Block(name)
+		return slices.ContainsFunc(cohorts, func(p proof.Prefix) bool { return p.Contains(block) })
+	})
+	return writers.Preload(ctx, ops, 2*r.workers, patience)
 }
 
 // awaitWhole returns once the members that writes have left behind have caught up, so that the run begins calm.

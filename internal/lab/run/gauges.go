@@ -10,6 +10,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/lab/census"
+	"lanternpost.org/lanternpost/internal/lab/figures"
 	"lanternpost.org/lanternpost/internal/lab/testbed"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -39,7 +40,7 @@ func (r *runner) startGauges(ctx context.Context) (finish func()) {
 	return func() {
 		seconds := time.Since(began).Seconds()
 		if idleNow, totalNow := machineTicks(); totalNow > total {
-			r.part.Gauges.Add("machine_busy_percent", 100-100*(idleNow-idle)/(totalNow-total))
+			r.part.Gauges.Add(figures.MachineBusy, 100-100*(idleNow-idle)/(totalNow-total))
 		}
 		for _, finish := range finishers {
 			finish(seconds)

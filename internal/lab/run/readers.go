@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,10 @@ import (
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
+
+// maxNewReaders bounds the reads with networks of their own that a machine of callers has in progress. It is eight times what 250 a
+// second need. Real readers share no processor, but these do, and once they were late each new one would make all the rest later.
+const maxNewReaders = 200
 
 // ownReaders reports whether this machine makes reads that each have a network of their own.
 func (r *runner) ownReaders() bool {
@@ -82,9 +87,28 @@ func (r *runner) holdDirectories(ctx context.Context) error {
 		holder.HoldDirectory()
 		r.directories[shared] = holder
 	}
+	return awaitDirectories(ctx, slices.Collect(maps.Values(r.directories))...)
+}
+
+// openGateway gives the driver this machine's long-lived network, once that has a pass and the directory.
+func (r *runner) openGateway(ctx context.Context) error {
+	if r.Scenario.Load.ByGateway == 0 || r.Fleet.Workers().I < 0 {
+		return nil
+	}
+	gateway, err := r.bed.Dial()
+	if err != nil {
+		return err
+	}
+	gateway.HoldDirectory()
+	_ = gateway.Introduce(ctx) // without a pass it is only slower
+	r.driver.Gateway, r.driver.ByGateway = gateway, r.Scenario.Load.ByGateway
+	return awaitDirectories(ctx, gateway)
+}
+
+func awaitDirectories(ctx context.Context, holders ...*client.Network) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for _, holder := range r.directories {
+	for _, holder := range holders {
 		for !holder.HasDirectory() {
 			if sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
 				return fmt.Errorf("get the readers' directory: %w", ctx.Err())
@@ -137,7 +161,7 @@ const keptPasses = 256
 
 // obtainPasses gets those passes, if this is one of many machines. It takes one at a time, since the others are asking too.
 func (r *runner) obtainPasses(ctx context.Context) error {
-	if r.Fleet.N == 1 {
+	if r.Fleet.N == 1 || !r.ownReaders() {
 		return nil
 	}
 	r.passes = filepath.Join(r.Dir, "passes")

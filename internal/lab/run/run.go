@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/localnet"
 	"lanternpost.org/lanternpost/internal/lab/census"
@@ -87,7 +89,7 @@ type runner struct {
 	winners  sync.Map // a set of [winner]
 	part     *figures.Part
 	fill     fill
-	filled   *testbed.Node // whose seats have the fill
+	filled   []*testbed.Node // whose seats have the fill
 	watcher  watcher
 
 	visits      map[*client.Network]*client.Memory  // what each had learned before the load began
@@ -176,6 +178,7 @@ func (r *runner) newPart() *figures.Part {
 		Machine: r.Fleet.I, Untimed: r.Untimed, Clients: r.work.clients, Networks: max(r.scale.Of(r.Scenario.Load.Networks)/r.Fleet.Workers().N, 1),
 		Calls: figures.Calls{Calm: r.Scenario.Calm(), Slot: figures.Window},
 	}
+	p.MostBusy = r.Scenario.Expect.MostBusy
 	p.ReadsServed, p.Silence = r.Scenario.Expect.ReadsServed, r.Scenario.Network.Timing.Silence.Std()
 	if crowd := r.Scenario.Load.Crowd; crowd.Size > 0 {
 		p.CrowdSettled, p.CrowdRate = crowd.From+2*time.Second, r.work.mix.Reads
@@ -264,6 +267,10 @@ func (r *runner) preload(ctx context.Context) error {
 			member.CapUplink(mbit)
 		}
 	}
+	var beside errgroup.Group // what mostly waits for round trips
+	besideCtx, cancel := context.WithCancel(ctx)
+	defer func() { cancel(); _ = beside.Wait() }()
+	beside.Go(func() error { return r.obtainPasses(besideCtx) })
 	r.Log.Info("storing the first blocks")
 	defer every(ctx, progressInterval, r.progress)()
 	r.noteOfCaller(watch.Storing)
@@ -273,7 +280,8 @@ func (r *runner) preload(ctx context.Context) error {
 		return err
 	}
 	stored()
-	if err := r.fillSeats(ctx); err != nil {
+	beside.Go(func() error { return r.openGateway(besideCtx) })
+	if err := errors.Join(r.fillSeats(ctx), r.fillDoomed(ctx), beside.Wait()); err != nil {
 		return err
 	}
 	if r.Fleet.N == 1 {
@@ -291,10 +299,10 @@ func (r *runner) preload(ctx context.Context) error {
 			}
 			r.visits[network] = memory
 		}
-		if err := r.holdDirectories(ctx); err != nil {
-			return err
+		if r.Fleet.Callers > 0 {
+			r.driver.MaxNewReaders = maxNewReaders
 		}
-		return r.obtainPasses(ctx)
+		return r.holdDirectories(ctx)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ import (
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-// play runs four peers through more settings and the lines of a trace.
+// play runs four peers through more settings, and the lines of a trace if there are any.
 func play(t *testing.T, settings, calls string) *figures.Result {
 	if testing.Short() {
 		t.Skip("starts real processes")
@@ -41,9 +41,11 @@ func play(t *testing.T, settings, calls string) *figures.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	trace, err := load.ReadTrace(strings.NewReader("at_us,client,op,key,size\n" + calls))
-	if err != nil {
-		t.Fatal(err)
+	var trace *load.Trace
+	if calls != "" {
+		if trace, err = load.ReadTrace(strings.NewReader("at_us,client,op,key,size\n" + calls)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	o := Options{
 		Scenario: s, Trace: trace, Cores: 2, Untimed: true, Fleet: fleet.Fleet{Share: fleet.Whole},
@@ -70,6 +72,15 @@ func TestTraceIsReplayed(t *testing.T) {
 	r := play(t, "fault = ["+delay+"]", calls)
 	if !r.Passed() || r.FaultsFired != 1 || r.Reads.Count != 21 || r.Writes.Count != 1 || r.Reads.P50 < 40 {
 		t.Errorf("%d violations, %d faults fired, failures %q, reads %+v, writes %+v", r.Violations, r.FaultsFired, r.Failures, r.Reads, r.Writes)
+	}
+}
+
+func TestTheDoomedLoseTheCopiesThatTheyWereFilledWithWhileGatewaysRead(t *testing.T) {
+	slow.Test(t)
+	r := play(t, `load = { blocks = 1, reads = 20, writes = 0, fill_doomed = "1s", by_gateway = 1.0 }
+		fault = [{ do = "wipe", peers = 1, filled = true, at = "1s" }]`, "")
+	if !r.Passed() || r.Repair.Copies < 2 || r.Reads.Count == r.Reads.Misses {
+		t.Errorf("%d violations, failures %q, repair %+v, reads %+v", r.Violations, r.Failures, r.Repair, r.Reads)
 	}
 }
 

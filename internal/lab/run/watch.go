@@ -124,18 +124,38 @@ func (w *watcher) count(result *load.Result) {
 	if w.Log == nil || result.Aside || result.Op == history.Final {
 		return
 	}
+	var call watch.Tally
+	kinds, took, missed := []string{"other blocks"}, result.End-result.Due, result.Missed()
+	if slices.Contains(busiestBlocks, result.Name) {
+		kinds[0] = "the ten busiest blocks"
+	}
+	if result.Damaged {
+		kinds = append(kinds, "damaged blocks")
+	}
+	switch {
+	case result.Op.IsWrite():
+		call.Writes.Add(took, missed)
+	case result.ByGateway:
+		call.Reads.Add(took, missed)
+		kinds = append(kinds, "gateways")
+	default:
+		call.Reads.Add(took, missed)
+		kinds = append(kinds, "other readers")
+	}
+	if !result.Op.IsWrite() && !missed && result.Outcome == history.OK && !result.Fresh {
+		call.Unconfirmed++
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	took, missed := result.End-result.Due, result.Missed()
-	if result.Op.IsWrite() {
-		w.calls.Writes.Add(took, missed)
-		return
-	}
-	w.calls.Reads.Add(took, missed)
-	if !missed && result.Outcome == history.OK && !result.Fresh {
-		w.calls.Unconfirmed++
-	}
+	w.calls.Count(call, kinds...)
 }
+
+var busiestBlocks = func() (names []string) {
+	for i := range 10 {
+		names = append(names, load.Name(i))
+	}
+	return names
+}()
 
 // noteOfCaller records a step that only the machines which make calls take.
 func (r *runner) noteOfCaller(e watch.Event) {

@@ -47,7 +47,7 @@ type Fault struct {
 	Stewards int
 	Among    Amount // draws the peers from so many of the founders, so that the same ones are hit again
 	Holding  *int   // draws the peers from the cohort of the block with this number
-	Filled   bool   // hits the one peer whose seats the load's Fill has filled, which no other fault does
+	Filled   bool   // hits the peers whose seats the load's Fill or FillDoomed has filled, which no other fault does
 
 	// Lingers keeps a rotation's leavers running, and answerable for any seats that they still have, until the run ends. It gains
 	// nothing itself, and is off because it does not test that they finish. Set it with the public timers, at which that takes
@@ -87,8 +87,8 @@ func (f *Fault) check(duration time.Duration) error {
 		return errors.New("say how many peers or stewards it hits")
 	case f.Age < 0 || f.Begins() < 0 || f.At >= duration || f.For < 0:
 		return errors.New("it must happen during the load")
-	case f.Filled && (f.Peers != Amount{Fixed: 1} || f.Holding != nil):
-		return errors.New("filled needs peers = 1, and no holding")
+	case f.Filled && f.Holding != nil:
+		return errors.New("filled goes with no holding")
 	case f.InTurn < 0:
 		return errors.New("in_turn cannot be negative")
 	case f.Every != 0 && f.Every < 10*time.Millisecond:

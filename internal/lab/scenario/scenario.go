@@ -48,6 +48,9 @@ type Expect struct {
 	// crowd-narrow does for journal/bugs/faults-1.md.
 	ReadsServed float64 `toml:"reads_served"` // the least share of the reads that must not miss
 	SeatsKept   bool    `toml:"seats_kept"`   // the ledger never takes an honest peer for silent
+	// MostBusy makes a run on many machines void if they were starved. It gains only honest figures. It is off because tests play
+	// all the shares on one busy machine. Set it when latency is judged on real machines. See journal/where-the-time-goes.md.
+	MostBusy float64 `toml:"most_busy"` // the share of its cores that a machine may use, or lose to other tenants
 }
 
 // Network says what to start.
@@ -112,12 +115,18 @@ type Load struct {
 	Clients     Amount // each has its own floors
 	Networks    Amount // sets of connections and caches, which the clients share
 	Readers     Readers
+	// ByGateway lets a few machines carry a large load, since a new client for each read is dear. It measures, and gains nothing
+	// itself. It is off because routeless readers are the harder case. Set it on many machines. See journal/where-the-time-goes.md.
+	ByGateway float64 `toml:"by_gateway"` // the share of the clients that read through their machine's one long-lived network, which holds the directory
 	// Crowd tests the caches for a hot block. It measures, and gains nothing itself. It is off because it takes the place of the
 	// ordinary load. Set it after a change to the caches or the shaper. See journal/hot-blocks.md.
-	Crowd   Crowd
-	Fill    Fill
-	Timeout time.Duration
-	Surges  []Surge `toml:"surge"` // in order
+	Crowd Crowd
+	Fill  Fill
+	// FillDoomed gives a mass loss many copies to repair, in a network that is too large to fill. It measures, and gains nothing itself.
+	// It is off because it takes that time. Set it on many machines. See journal/where-the-time-goes.md.
+	FillDoomed time.Duration `toml:"fill_doomed"` // for so long before the clock starts, blocks are stored in the seats of the peers that the filled fault will hit
+	Timeout    time.Duration
+	Surges     []Surge `toml:"surge"` // in order
 
 	// Mischief adds an owner who deletes, prunes and revokes, and a peer who accuses honest members over it.
 	// Without it no run had found an attack on honest members, because the load never pruned; the gain was not otherwise measured.
@@ -288,6 +297,16 @@ func (s *Scenario) Reads(scale Scale) float64 {
 	return reads
 }
 
+// Doomed returns how many peers the first fault with filled = true hits.
+func (s *Scenario) Doomed() Amount {
+	for _, f := range s.Faults {
+		if f.Filled {
+			return f.Peers
+		}
+	}
+	return Amount{}
+}
+
 func (s *Scenario) check() error {
 	badSize := func(size int) bool { return size < minBlockBytes || size > proof.MaxBlockBytes }
 	switch load := &s.Load; {
@@ -303,8 +322,12 @@ func (s *Scenario) check() error {
 		return errors.New("lies_in_turn and socket_bytes cannot be negative")
 	case load.Fill != Fill{} && (s.Network.WAN == nil || load.Fill.Seats.IsZero() || load.Fill.MB.IsZero()):
 		return errors.New("a fill needs a wan, seats and mb")
-	case load.Fill == Fill{} && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Filled }):
-		return errors.New("a fault with filled = true needs a fill")
+	case load.FillDoomed < 0 || load.FillDoomed > 0 && (load.Fill != Fill{} || s.Doomed().IsZero()):
+		return errors.New("fill_doomed needs a time, a fault with filled = true, and no fill")
+	case load.FillDoomed == 0 && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Filled && (load.Fill == Fill{} || f.Peers != Amount{Fixed: 1}) }):
+		return errors.New("a fault with filled = true needs a fill and peers = 1, or fill_doomed")
+	case !(load.ByGateway >= 0 && load.ByGateway <= 1) || !(s.Expect.MostBusy >= 0 && s.Expect.MostBusy <= 1):
+		return errors.New("by_gateway and most_busy must be from 0 to 1")
 	case load.Blocks.IsZero() || load.Clients.IsZero() || load.Networks.IsZero():
 		return errors.New("the load needs blocks, clients and networks")
 	case load.Crowd.CohortMbit != 0 && (s.Network.WAN == nil || !(load.Crowd.CohortMbit > 0)):

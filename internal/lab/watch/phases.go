@@ -136,6 +136,7 @@ func (r *run) loaded() (phases []Phase) {
 	for i := range surges[1:] {
 		phases = append(phases, r.stretch(fmt.Sprint("surge ", i+1), surges[i], surges[i+1])...)
 	}
+	phases = append(phases, r.stretch("the whole load", r.first(LoadBegan), ended)...)
 	return append(phases, r.work("the lab's check", "machines", len(r.by[Storing]), r.first(LoadEnded), r.by[Checked])...)
 }
 

@@ -15,6 +15,7 @@ import (
 func (s *Summary) Print(w io.Writer) {
 	fmt.Fprintln(w, "machines:", s.Machines)
 	s.table(w, "phase\tfrom s\tof\thalf\t90%\tlast\tunfinished\treads\tp50 ms\tp99\tmissed\tunconfirmed\twrites\tp50\tp99\tmissed", printTimes)
+	s.table(w, "calls apart\tkind\treads\tp50 ms\tp99\tmissed\tunconfirmed\twrites\tp50\tp99\tmissed", printApart)
 	s.table(w, "% of cores, up to 90%\tmachines of\tcomputing\tkernel\tothers\tdisk\tstolen\tidle\tbusiest\t% stalled: cpu\tio\tMbit/s out\tpackets/s\tMB/s written", printUsage)
 	s.table(w, "why the last were last\twho\t% busy\t% on one machine\tsteps, s", printTail)
 }
@@ -39,6 +40,16 @@ func printTimes(w io.Writer, p *Phase) {
 		fmt.Fprintf(w, "\t%s\t%d\t%s\n", quantiles(c.Reads), c.Unconfirmed, quantiles(c.Writes))
 	} else {
 		fmt.Fprintln(w, strings.Repeat("\t", 9))
+	}
+}
+
+func printApart(w io.Writer, p *Phase) {
+	if p.Calls == nil || p.Finishes != nil {
+		return
+	}
+	for _, kind := range slices.Sorted(maps.Keys(p.Calls.Apart)) {
+		c := p.Calls.Apart[kind]
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", p.Name, kind, quantiles(c.Reads), c.Unconfirmed, quantiles(c.Writes))
 	}
 }
 

@@ -64,11 +64,10 @@ type Record struct {
 	Peers     int    `json:"peers,omitempty"` // founders, on all machines
 	Threshold int    `json:"threshold,omitempty"`
 
-	Counters    map[string]float64 `json:"counters,omitempty"` // which only grow
-	Levels      map[string]float64 `json:"levels,omitempty"`
-	Reads       latency.Histogram  `json:"reads,omitzero"`
-	Writes      latency.Histogram  `json:"writes,omitzero"`
-	Unconfirmed uint64             `json:"unconfirmed,omitempty"`
+	Counters map[string]float64 `json:"counters,omitempty"` // which only grow
+	Levels   map[string]float64 `json:"levels,omitempty"`
+	Tally
+	Apart map[string]Tally `json:"apart,omitempty"` // some of those calls again, by kind
 
 	Cohort string             `json:"cohort,omitempty"`
 	Term   uint64             `json:"term,omitempty"`
@@ -78,6 +77,36 @@ type Record struct {
 	Steps  map[string]float64 `json:"steps,omitempty"` // the seconds that led up to this
 
 	share int
+}
+
+// A Tally counts calls.
+type Tally struct {
+	Reads       latency.Histogram `json:"reads,omitzero"`
+	Writes      latency.Histogram `json:"writes,omitzero"`
+	Unconfirmed uint64            `json:"unconfirmed,omitempty"`
+}
+
+// Count adds some calls to the record, and to each of the kinds that they are of.
+func (r *Record) Count(calls Tally, kinds ...string) {
+	r.Tally.merge(calls)
+	for _, kind := range kinds {
+		r.countApart(kind, calls)
+	}
+}
+
+func (r *Record) countApart(kind string, calls Tally) {
+	if r.Apart == nil {
+		r.Apart = make(map[string]Tally)
+	}
+	sum := r.Apart[kind]
+	sum.merge(calls)
+	r.Apart[kind] = sum
+}
+
+func (t *Tally) merge(o Tally) {
+	t.Reads.Merge(o.Reads)
+	t.Writes.Merge(o.Writes)
+	t.Unconfirmed += o.Unconfirmed
 }
 
 // A Log appends to a file that other processes append to as well. A nil Log records nothing.

@@ -17,6 +17,8 @@ type Calls struct {
 	Reads       latency.Summary `json:"reads"`
 	Writes      latency.Summary `json:"writes"`
 	Unconfirmed uint64          `json:"unconfirmed"`
+
+	Apart map[string]*Calls `json:"apart,omitempty"` // some of them again, by kind
 }
 
 type machine struct {
@@ -84,19 +86,27 @@ func (r *run) usage(from, to Time) map[string]Usage {
 }
 
 func (r *run) calls(from, to Time) *Calls {
-	var reads, writes latency.Histogram
-	var unconfirmed uint64
+	var sum Record
 	for _, m := range r.machines {
 		for i := 1; i < len(m.samples); i++ {
 			if s, middle := &m.samples[i], (m.samples[i-1].At+m.samples[i].At)/2; from <= middle && middle < to {
-				reads.Merge(s.Reads)
-				writes.Merge(s.Writes)
-				unconfirmed += s.Unconfirmed
+				sum.Count(s.Tally)
+				for kind, calls := range s.Apart {
+					sum.countApart(kind, calls)
+				}
 			}
 		}
 	}
-	if reads.Count()+writes.Count() == 0 {
+	if sum.Reads.Count()+sum.Writes.Count() == 0 {
 		return nil
 	}
-	return &Calls{reads.Summary(), writes.Summary(), unconfirmed}
+	all := sum.summary()
+	for kind, calls := range sum.Apart {
+		all.Apart[kind] = calls.summary()
+	}
+	return all
+}
+
+func (t *Tally) summary() *Calls {
+	return &Calls{t.Reads.Summary(), t.Writes.Summary(), t.Unconfirmed, make(map[string]*Calls)}
 }
