@@ -4,6 +4,7 @@ There is one file for each decision that shaped Lanternpost, and one for each [b
 When a decision changes, its entry is rewritten. [The design](../docs/design.md) says how it all fits together, and [the glossary](../docs/glossary.md) explains the words.
 
 Many figures are from `753a175` or before it. That is the last commit before we stopped tuning for loopback, and began to judge changes by [slow and distant networks](yardstick.md).
+Many commits that entries name from after `7748687b` [no longer exist](lost-history.md).
 If you are new here, begin with [anchoring](anchoring.md), [release](release.md) and [gaps](gaps.md).
 
 | about | entries |
