@@ -72,6 +72,21 @@ For a whole day the host kept a quarter to a third of the processors' time, and 
 | Run everything on a few cores | It would take hours. |
 | **Run the timed jobs alone or in pairs** | Chosen. It adds about a quarter of an hour. No limit, load or seed has changed. |
 
+## Restarts of all the stewards
+
+CI refused one more submission for [stewards-5000](bugs/stewards-5000.md). Starving the test did not show it. Keeping its homes in memory did, since a stop then falls between two stewards' commits more often.
+After the fix we ran each test in a process and a network namespace of its own, ten or more at once on four cores, mostly with the homes in memory (measured).
+
+| repeated | runs | failures |
+|---|---|---|
+| each test of `internal/steward`, seven times | 651 | 1 |
+| each test of `internal/steward/comet`, twice | 158 | 0 |
+| eight restarts, wipes or added stewards in a row, at random moments of a block | 74 | 0 |
+| `TestVerdictAndErrorsTellTheTruthAsNodesDie` | 16 | 1 |
+
+The first failure was `TestStewardWithAFlippedBitSaysSoAndCatchesUp`, which then failed once more in 79 runs. Its steward had fetched a checkpoint, and the bit was flipped in the data that this had replaced, which nothing reads. The test now leaves that folder out.
+In the second, a write was saved long after two stewards of four had been paused. The shell that had begun the run in the background ended just then, and a paused process that we watched was woken in that case. So the stewards were very likely running again. Start such runs with `setsid`.
+
 ## What is left
 
 A disk that takes a second over each sync stops every network on it from agreeing on blocks. In two such spells, three runs failed: the test of an added steward twice, and `TestASecondHistoryStopsWhenAPeerShowsTheLaterCouncil` once.
