@@ -60,6 +60,7 @@ Each file says what was tried, or that nothing was. [The known issues](../docs/k
 - [writes-43](bugs/writes-43.md): Two liars can lure a write that keeps losing races at one or two members
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
+- [writes-5900](bugs/writes-5900.md): A gateway on a very slow line with a deep queue refuses some writes that are moving
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6

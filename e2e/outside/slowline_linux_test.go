@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -286,6 +287,21 @@ func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
 				on(rate, queue, func(l *line) { l.throughGateway(8*mbit, 200*kib) })
 			}
 		}
+	}
+	all.Wait()
+}
+
+// The test above has one such line, and so fails only now and then.
+func TestManyGatewaysOnDeepSlowLinesRefuseNoWrite(t *testing.T) {
+	slow.Test(t)
+	if knownbug.OpenTimed(t, "writes-5900", "PUT: 50[34] ") {
+		return
+	}
+	w := startTown(t)
+	var all sync.WaitGroup
+	for range 30 {
+		l := w.addLine("1mbit", "10s")
+		all.Go(func() { l.throughGateway(8, 200<<10) })
 	}
 	all.Wait()
 }
