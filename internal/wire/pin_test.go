@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,31 +17,51 @@ import (
 // The flag -update saves writing the file by hand, a gain that was not measured. It is off because the test could not then
 // notice that a message has changed. Give it for a new message, or a change to one that has not been
 // released. See journal/versions.md, which covers the test and not the flag.
-var update = flag.Bool("update", false, "rewrite this version's file in testdata")
+var update = flag.Bool("update", false, "rewrite "+unreleasedFile)
 
-// Each version has a file, with a line for every message and kind of transaction.
+// These files have a line for every message and kind of transaction. The first is as 73da3cd6 released it, and never changes.
+const (
+	releasedFile   = "testdata/version-7.txt"
+	releasedSum    = "3d78ad3579ea8fead7156f377342368cd88cc04139ee6815119488869ac74c43"
+	unreleasedFile = "testdata/level-8.txt"
+)
+
 func TestMessagesDoNotChangeUnderOneVersion(t *testing.T) {
-	var lines strings.Builder
+	released, err := os.ReadFile(releasedFile)
+	if err != nil || Version != 7 || fmt.Sprintf("%x", sha256.Sum256(released)) != releasedSum {
+		t.Fatalf("%s is not what was released, or not of this version (%v)", releasedFile, err)
+	}
+	added := describeMessages()
+	for line := range strings.Lines(string(released)) {
+		i := slices.Index(added, line)
+		if i < 0 {
+			t.Errorf("a released message has changed or gone. Give its successor a new code, as docs/upgrading.md says: %s", line)
+			continue
+		}
+		added = slices.Delete(added, i, i+1)
+	}
+	if *update && !t.Failed() {
+		if err := os.WriteFile(unreleasedFile, []byte(strings.Join(added, "")), 0o666); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if pinned, _ := os.ReadFile(unreleasedFile); string(pinned) != strings.Join(added, "") {
+		t.Errorf(`the new messages differ from %s. Run "go test ./internal/wire -update", and see what changed.`, unreleasedFile)
+	}
+}
+
+func describeMessages() (lines []string) {
 	for _, k := range kindByCode {
 		if k != nil {
-			fmt.Fprintf(&lines, "%d %T: %v, at most %d bytes, %s\n", k.code, k.new(), k.class, k.maxBytes, sampleHash(k.new))
+			lines = append(lines, fmt.Sprintf("%d %T: %v, at most %d bytes, %s\n", k.code, k.new(), k.class, k.maxBytes, sampleHash(k.new)))
 		}
 	}
 	for kind := range 256 {
 		if body := bodyOf(byte(kind)); body != nil {
-			fmt.Fprintf(&lines, "%d %T: %s\n", kind, body, sampleHash(func() Message { return bodyOf(byte(kind)) }))
+			lines = append(lines, fmt.Sprintf("%d %T: %s\n", kind, body, sampleHash(func() Message { return bodyOf(byte(kind)) })))
 		}
 	}
-	path := fmt.Sprintf("testdata/version-%d.txt", Version)
-	if *update {
-		if err := os.WriteFile(path, []byte(lines.String()), 0o666); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if pinned, _ := os.ReadFile(path); string(pinned) != lines.String() {
-		t.Errorf(`the messages differ from %s. Run "go test ./internal/wire -update", and see what changed.
-A message that has been released must not change: give its successor a new code, as docs/upgrading.md says.`, path)
-	}
+	return lines
 }
 
 // An admission that AdmissionIn overlooks would pass with no check of its signature or its expiry.
