@@ -21,9 +21,11 @@ const (
 	Level6 Level = 6
 	// Level7 brings seats by capacity, retention and recovery keys. It goes with protocol version 7 and store format 4.
 	Level7 Level = 7
+	// Level8 only adds to protocol version 7 and store format 4, so nodes come to it one at a time.
+	Level8 Level = 8
 
 	// NewestLevel is the highest level that this program supports. New networks begin at it.
-	NewestLevel = Level7
+	NewestLevel = Level8
 )
 
 // ErrTooOld reports a network whose level is above this program's.
