@@ -65,6 +65,7 @@ type Network struct {
 	memory   memory
 	probes   probes
 	seeds    seeds
+	level    levelMemory
 
 	line          flow.Line
 	reads, writes *flow.Limit

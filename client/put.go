@@ -133,7 +133,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)
 	case !allowed:
-		return nil, fmt.Errorf("%w: this key neither owns collection %s nor has its owner's grant", ErrForbidden, c.collection.Short())
+		return nil, c.errNoWriter()
 	}
 	call, copies := c.network.newCall(ctx), c.network.config.Genesis.CohortSize
 	defer func() { call.end(len(data), err) }()
