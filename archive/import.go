@@ -15,15 +15,16 @@ import (
 // ImportOptions are the choices of [Archive.Import].
 type ImportOptions struct {
 	client.MoveOptions
-	// Journal is that of [client.Source].
+	// Journal and Lost are those of [client.Source].
 	Journal []client.Copy
+	Lost    []proof.Revision
 }
 
 // Import is [client.Client.Import] for one of a stock's Blocks. It saves each revision through [Archive.Commit], with the chunks that it names.
 // For a revision that is there already, it reads those chunks back, and uploads any that are lost.
 func (a *Archive) Import(ctx context.Context, from *Stock, history []*client.Remnant, o ImportOptions) (client.Imported, error) {
 	d := &dependencies{archive: a, from: from, publishes: o.PublishIncomplete, read: new(sync.Map), secured: new(sync.Map)}
-	s := client.Source{History: history, Bytes: from.bytes, Journal: o.Journal, Dependencies: d, Versions: IsObjectBlock(history[0].Proof().Proposal.Name)}
+	s := client.Source{History: history, Bytes: from.bytes, Journal: o.Journal, Lost: o.Lost, Dependencies: d, Versions: IsObjectBlock(history[0].Proof().Proposal.Name)}
 	imported, err := a.caller.Import(ctx, s, o.MoveOptions)
 	return imported, errors.Join(err, d.lacks)
 }

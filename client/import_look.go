@@ -13,42 +13,19 @@ import (
 // A sighting is what an import knows of the block in this network. It comes from the log, and from the import's own writes since.
 type sighting struct {
 	done    map[proof.Ref]proof.Revision // where each old revision is
-	next    int                          // the place in the history after the newest of those copies
+	last    proof.Revision               // the old revision of the newest of those copies
+	next    int                          // the place in the history after that
 	base    proof.Revision               // the newest revision, or zero
 	missing error                        // why some old revisions are not there, or not whole
 
 	contents []proof.Revision // those that are no tombstones
 	hidden   proof.Revision   // readers pass over all before this one
-	pruned   proof.Revision   // and over all before this one by orders that no import gave
-	shared   bool             // the block has content that no import wrote
-}
-
-// The id of a copy begins with a mark: four bytes that tell it from other writes, and eight for its old revision. The rest is random.
-// So a write whose outcome never reached the journal is still recognised.
-// The copy of an order that may have been void has [retention.DisownedMark] in place of the four.
-type mark [12]byte
-
-func markOf(ref proof.Ref) mark {
-	block, revision := proof.Digest("lanternpost/import-block", &ref.Block), proof.Digest("lanternpost/import-revision", &ref)
-	return mark(slices.Concat(block[:4], revision[:8]))
-}
-
-// markIn returns the start of a revision's id, as it would be if the revision were not disowned.
-func (m *importer) markIn(b *Block) mark {
-	id, ours := b.Proof.Proposal.ID, markOf(m.History[0].Ref())
-	if retention.IsDisowned(id) {
-		copy(id[:], ours[:4])
-	}
-	return mark(id[:])
-}
-
-func (m *importer) isCopy(b *Block) bool {
-	its, ours := m.markIn(b), markOf(m.History[0].Ref())
-	return [4]byte(its[:]) == [4]byte(ours[:])
+	pruned   proof.Revision   // and over all before this one by orders that are not its own copies
+	shared   bool             // an old order might reach content that it did not reach in the old network
 }
 
 func (m *importer) isOther(b *Block) bool {
-	return !m.isCopy(b) && !slices.ContainsFunc(m.History, func(r *Remnant) bool { return r.Same(b.Proof) })
+	return !m.isCopy(b) && !m.isStrangersCopy(b) && !slices.ContainsFunc(m.History, func(r *Remnant) bool { return r.Same(b.Proof) })
 }
 
 // look finds out what has been written, and reports whether more is to be.
@@ -65,6 +42,8 @@ func (m *importer) look(ctx context.Context) (needed bool, err error) {
 	}
 	for _, b := range slices.Backward(log) {
 		m.note(b)
+		// A write that is under way can still land beneath one that had no condition, unless the log is final.
+		m.shared = m.shared || !m.final && !b.Proof.Proposal.Conditional
 	}
 	writes := m.withoutRepeats(log)
 	m.base, m.Mixed = log[0].Revision, slices.ContainsFunc(writes, m.isOther)
@@ -72,7 +51,7 @@ func (m *importer) look(ctx context.Context) (needed bool, err error) {
 		return true, nil
 	}
 	onCopy := m.recognise(writes)
-	onStranger := !onCopy && m.isCopy(writes[0]) // a copy of something that neither the history nor the journal has
+	onStranger := m.isStrangersCopy(writes[0])
 	if !onCopy && (onStranger || slices.ContainsFunc(m.History, m.owes)) && m.findByContent(log) {
 		onStranger = false
 	}
@@ -105,14 +84,14 @@ func (m *importer) look(ctx context.Context) (needed bool, err error) {
 	return false, fmt.Errorf("%w: it has been written or deleted in this network", ErrConflict)
 }
 
-// missEarlier notes the revisions that are lacking beneath the newest copy.
+// missEarlier notes the revisions that are lacking beneath the newest copy. A tombstone that has been erased takes nothing with it.
 func (m *importer) missEarlier(erased bool) {
 	why := ErrOutOfOrder
 	if erased {
 		why = fmt.Errorf("%w; %w", ErrErased, ErrOutOfOrder)
 	}
 	for _, r := range m.History[:m.next] {
-		if m.owes(r) {
+		if m.owes(r) && !(erased && r.Proof().Proposal.Deleted) {
 			m.miss(r, why)
 		}
 	}
@@ -123,7 +102,8 @@ func (m *importer) missEarlier(erased bool) {
 func (m *importer) log(ctx context.Context) ([]*Block, error) {
 	ctx, cancel := WithTimeout(ctx, m.Timeout)
 	defer cancel()
-	log, err := m.to.LogWith(ctx, m.name, LogOptions{Hidden: true})
+	o := LogOptions{Hidden: true, Final: m.final}
+	log, err := m.to.LogWith(ctx, m.name, o)
 	m.Gap = errors.Is(err, ErrGap) || err == nil && (log[0].Gap || log[0].ListGap)
 	switch {
 	case !m.Gap || !errors.Is(err, ErrRefused):
@@ -132,7 +112,7 @@ func (m *importer) log(ctx context.Context) ([]*Block, error) {
 		return nil, ErrNewGap
 	}
 	m.to = m.to.WithoutFloors()
-	return m.to.LogWith(ctx, m.name, LogOptions{Hidden: true})
+	return m.to.LogWith(ctx, m.name, o)
 }
 
 // withoutRepeats leaves out of a log the prunes, erasures and fences of others. They only repeat what came before them, so to go on above one buries nothing.
@@ -143,7 +123,11 @@ func (m *importer) withoutRepeats(log []*Block) (writes []*Block) {
 		if i+1 < len(log) {
 			repeats = sameContent(b.Proof, log[i+1].Proof)
 		}
-		if !repeats || !p.IsOrder() || p.Cancels || m.isCopy(b) {
+		isFence := p.IsOrder()
+		if retention.IsDisowned(p.ID) {
+			isFence = !drops(&p.Change) // or it may be another import's copy of a later order
+		}
+		if !repeats || !isFence || p.Cancels || m.isCopy(b) || m.isStrangersCopy(b) {
 			writes = append(writes, b)
 		}
 	}
@@ -153,32 +137,38 @@ func (m *importer) withoutRepeats(log []*Block) (writes []*Block) {
 // recognise finds the copies among some revisions, which are newest first, and reports whether an import has written the first of them
 // as a copy of a revision that it knows. The journal only helps to say of what they are copies.
 func (m *importer) recognise(writes []*Block) (onCopy bool) {
-	refs, listed, noted := make(map[mark]proof.Ref), make(map[proof.Ref]*Remnant), make(map[Copy]bool)
+	noted := make(map[Copy]bool)
 	for _, c := range slices.Concat(m.Journal, m.Copies) {
-		refs[markOf(c.Of)], noted[c] = c.Of, true
-	}
-	for _, r := range m.History {
-		refs[markOf(r.Ref())], listed[r.Ref()] = r.Ref(), r
+		noted[c] = true
 	}
 	var last proof.Ref
+	var earlier *Block // the newest copy of a revision from before the history
 	for _, b := range slices.Backward(writes) {
-		p := &b.Proof.Proposal
-		m.shared = m.shared || !m.isCopy(b) && !p.Deleted
-		if listed[p.Ref()] != nil { // the export is of this very collection
+		p, of := &b.Proof.Proposal, m.originalOf(b)
+		onCopy = !of.IsZero()
+		m.shared = m.shared || !onCopy && !p.Deleted || onCopy && last.Revision.After(of.Revision)
+		if m.listed[p.Ref()] != nil { // the export is of this very collection
 			m.done[p.Ref()], last = b.Revision, p.Ref()
 		}
-		of := refs[m.markIn(b)]
-		if onCopy = !of.IsZero() && (listed[of] == nil || listed[of].Same(b.Proof)); !onCopy {
+		if !onCopy {
 			continue
 		}
-		if m.done[of], last = b.Revision, of; !noted[Copy{of, b.Revision}] {
-			m.Copies = append(m.Copies, Copy{of, b.Revision})
+		if m.done[of], last = b.Revision, of; !noted[m.copyOf(of, b)] {
+			m.Copies = append(m.Copies, m.copyOf(of, b))
+		}
+		if m.History[0].Revision().After(of.Revision) {
+			earlier = b
 		}
 	}
 	// The history orders the sides of a fork.
-	for m.next = m.indexOf(last) + 1; listed[last] == nil && m.next < len(m.History) && last.Revision.After(m.History[m.next].Revision()); {
+	for m.next = m.indexOf(last) + 1; m.listed[last] == nil && m.next < len(m.History) && last.Revision.After(m.History[m.next].Revision()); {
 		m.next++
 	}
+	// Of a write that was in the old log twice, the first may have been copied, and have been erased there since.
+	if first := m.History[0]; m.next > 0 && m.owes(first) && earlier != nil && first.Same(earlier.Proof) {
+		m.done[first.Ref()] = earlier.Revision
+	}
+	m.last = last.Revision
 	return onCopy
 }
 

@@ -13,7 +13,6 @@ import (
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/export"
-	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -34,7 +33,7 @@ func (cmd *exportCommand) Run(ctx context.Context, g *globals) (err error) {
 		if err != nil {
 			return err
 		}
-		return cmd.write(ctx, g, c.Network().Genesis(), c.Collection(), salvage, origin{fetch: g.fetchFrom(c.Network()), list: list})
+		return cmd.write(ctx, g, c.Network().Genesis(), c.Collection(), salvage, origin{fetch: g.fetchFrom(c.Network()), list: list, network: c.Network()})
 	})
 }
 
@@ -50,6 +49,19 @@ func (g *globals) fetchFrom(n *client.Network) export.Fetch {
 		defer cancel()
 		return n.Content(ctx, r)
 	}
+}
+
+// bridge has a network's stewards vouch for the kept proofs that name retired ones. Any that they do not are reported as unanchored.
+func (g *globals) bridge(ctx context.Context, e *export.Export, n *client.Network) error {
+	unheard, err := e.Bridge(ctx, func(ctx context.Context, p *proof.Proof) (proof.Verified, error) {
+		ctx, cancel := g.bound(ctx)
+		defer cancel()
+		return n.Bridge(ctx, p)
+	})
+	if unheard != nil && err == nil {
+		warn("some proofs in %s are from before a change of stewards, and verify only against its genesis-*.json until this is run again: %v", e.Dir, unheard)
+	}
+	return err
 }
 
 func (cmd *exportCommand) fromHeap(ctx context.Context, g *globals) error {
@@ -96,13 +108,16 @@ func (g *globals) keyIfAny(genesis *proof.Genesis) (secret proof.Secret) {
 	return secret
 }
 
-func (cmd *exportCommand) hasEarlier() bool { return genesisAt(home.GenesisPath(cmd.Dir)) != nil }
+func (cmd *exportCommand) hasEarlier() bool { return export.Exists(cmd.Dir) }
 
 func (cmd *exportCommand) write(ctx context.Context, g *globals, genesis *proof.Genesis, collection proof.Key, salvage *client.Salvage, from origin) error {
 	if len(salvage.Blocks)+len(salvage.Unsure)+len(salvage.Gaps) == 0 {
 		return fmt.Errorf("%w: the network has nothing of the collection %v", client.ErrAbsent, collection)
 	}
 	e, err := export.Write(ctx, cmd.Dir, g.keyIfAny(genesis), genesis, collection, salvage, from.lost...)
+	if err == nil && from.network != nil {
+		err = g.bridge(ctx, e, from.network)
+	}
 	if err != nil {
 		return err
 	}
@@ -131,6 +146,8 @@ type origin struct {
 	fetch export.Fetch
 	list  func() (*client.Salvage, error) // nil if a second listing could show nothing more
 	lost  []export.Loss
+
+	network *client.Network // nil for peers' folders
 }
 
 // fill gives an export the bytes of its revisions, and all the chunks that those name. It names and counts the revisions for which it cannot.

@@ -125,7 +125,9 @@ func (f *importFlags) importAll(ctx context.Context, g *globals, c *client.Clien
 	out := &importOutcome{heldBack: make(map[string]bool)}
 	importOne := func(ctx context.Context, history []*client.Remnant) error {
 		name := nameOf(history)
-		imported, failure := a.Import(ctx, stock, history, archive.ImportOptions{MoveOptions: o, Journal: journal.Earlier(name)})
+		imported, failure := a.Import(ctx, stock, history, archive.ImportOptions{
+			MoveOptions: o, Journal: e.OwnCopies(journal.Earlier(name)), Lost: e.LostOf(history[0].Ref().Block),
+		})
 		if err := cmp.Or(journal.Add(name, imported.Copies), ctx.Err()); err != nil {
 			return err
 		}

@@ -104,6 +104,9 @@ func freezesFirst(listed *client.Salvage, salvage func() (*client.Salvage, error
 func (cmd *moveCommand) carry(ctx context.Context, g *globals, c *client.Client, old *client.Network, salvage *client.Salvage, advice string) (*importOutcome, error) {
 	e, err := export.Write(ctx, cmd.Proofs, g.keyIfAny(c.Network().Genesis()), old.Genesis(), c.Collection(), salvage)
 	if err == nil {
+		err = g.bridge(ctx, e, old)
+	}
+	if err == nil {
 		err = e.Seal()
 	}
 	if err != nil {

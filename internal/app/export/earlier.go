@@ -49,7 +49,9 @@ func (e *Export) addEarlier(earlier index) error {
 	}
 	proven := make(map[string]bool)
 	for _, r := range slices.Concat(e.Blocks...) {
-		proven[stemOf(r.Ref())] = true
+		stem := stemOf(r.Ref())
+		proven[stem] = true
+		e.preferKept(verifier, r, entry{File: stem, Anchored: entries[stem].Anchored})
 	}
 	var more []*client.Remnant
 	for _, file := range files {
@@ -67,6 +69,32 @@ func (e *Export) addEarlier(earlier index) error {
 	maps.DeleteFunc(lost, func(stem, _ string) bool { return proven[stem] || entries[stem].Unsaved })
 	e.setLost(lost)
 	return nil
+}
+
+// preferKept gives r the proof that the folder has for it, if that shows more. A stamp that its new source lacks may be nowhere else.
+func (e *Export) preferKept(verifier *proof.Verifier, r *client.Remnant, en entry) {
+	if r.Stamped() {
+		return
+	}
+	kept, err := e.load(verifier, en)
+	if err != nil {
+		return
+	}
+	awaitsBridge := kept.Unchecked() && kept.Proof().Stamp != nil && r.Proof().Stamp == nil
+	if awaitsBridge || kept.Outranks(r.Verified) {
+		r.Verified = kept.Verified
+	}
+}
+
+// LostOf returns the revisions of a block whose proofs the export has lost.
+func (e *Export) LostOf(block proof.BlockID) (revisions []proof.Revision) {
+	prefix := block.String() + "-"
+	i, _ := slices.BinarySearchFunc(e.Lost, prefix, func(l Loss, prefix string) int { return strings.Compare(l.File, prefix) })
+	for ; i < len(e.Lost) && strings.HasPrefix(e.Lost[i].File, prefix); i++ {
+		_, revision, _ := parseStem(e.Lost[i].File)
+		revisions = append(revisions, revision)
+	}
+	return revisions
 }
 
 // isSureOf reports whether a block's cohort has shown that it has listed all that it saved.

@@ -1,6 +1,7 @@
 // Package export keeps a collection in a local folder, with every revision's proof.
 //
 //	genesis.json                  the network that it came from
+//	genesis-N.json                the same, as it was after N changes of stewards
 //	BLOCK-REVISION-HASH.proof     a proof, as "lanternpost verify" reads it
 //	BLOCK-REVISION-HASH.bytes     its content, unless that is empty or could not be had
 //	export.json                   the index: which revisions belong to the export, and what is in doubt
@@ -24,7 +25,6 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/durable"
-	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -45,7 +45,7 @@ type Export struct {
 	*client.Salvage
 	Dir        string
 	Collection proof.Key
-	Lost       []Loss
+	Lost       []Loss    // in the order of their files
 	Maker      proof.Key // who signs the index; zero if nobody does
 	Vouched    bool      // after Open, whether that is somebody whose word is taken
 
@@ -61,12 +61,10 @@ func Write(ctx context.Context, dir string, signer proof.Secret, genesis *proof.
 	} else if err == nil && earlier.Collection != collection && len(earlier.Blocks) > 0 {
 		return nil, fmt.Errorf("%w: %s has an export of the collection %v; use another folder", client.ErrBadInput, dir, earlier.Collection)
 	}
-	// As in a home, this replaces no other network's genesis, and none that knows of more stewards.
-	if err := home.SetGenesis(dir, genesis); err != nil {
-		return nil, err
-	}
 	e := &Export{Salvage: s, Dir: dir, Collection: collection, Lost: lost, signer: signer}
-	if !signer.IsZero() {
+	if err := e.setGenesis(genesis); err != nil {
+		return nil, err
+	} else if !signer.IsZero() {
 		e.Maker = signer.Key()
 	}
 	earlier.vouch(e.Maker) // or the new signature would cover a stranger's word
@@ -86,22 +84,10 @@ func (e *Export) writeProofs(ctx context.Context, revisions []*client.Remnant) e
 	})
 }
 
-func (e *Export) verifier() (*proof.Verifier, error) {
-	genesis, err := home.Genesis(e.Dir)
-	if err != nil {
-		return nil, err
-	}
-	return proof.NewVerifier(genesis, verifierMemory), nil
-}
-
 // load reads and verifies one proof.
 func (e *Export) load(verifier *proof.Verifier, en entry) (*client.Remnant, error) {
-	file, err := readAtMost(filepath.Join(e.Dir, filepath.Base(en.File)+".proof"), proof.MaxProofBytes)
+	p, err := e.readProof(en.File)
 	if err != nil {
-		return nil, err
-	}
-	p := new(proof.Proof)
-	if err := p.UnmarshalBinary(file); err != nil {
 		return nil, err
 	}
 	v, err := verifier.Verify(p, proof.At(time.Now()))
@@ -114,6 +100,20 @@ func (e *Export) load(verifier *proof.Verifier, en entry) (*client.Remnant, erro
 		v = v.Under(v.Revision().Term)
 	}
 	return &client.Remnant{Verified: v, Unsaved: en.Unsaved}, nil
+}
+
+func (e *Export) readProof(stem string) (*proof.Proof, error) {
+	file, err := readAtMost(filepath.Join(e.Dir, filepath.Base(stem)+".proof"), proof.MaxProofBytes)
+	if err != nil {
+		return nil, err
+	}
+	p := new(proof.Proof)
+	return p, p.UnmarshalBinary(file)
+}
+
+func (e *Export) has(file string) bool {
+	_, err := os.Stat(filepath.Join(e.Dir, file))
+	return err == nil
 }
 
 // stemOf names the files of a revision. The hash tells the two sides of a fork apart.

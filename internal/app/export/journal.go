@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"lanternpost.org/lanternpost/client"
@@ -33,11 +34,21 @@ type line struct {
 	New   proof.Revision `json:"new_revision"`
 	Block proof.BlockID  `json:"old_block"`
 	Hash  proof.Hash     `json:"old_hash"`
+	// From is missing in the lines of earlier releases.
+	From proof.Hash `json:"old_network,omitzero"`
 }
 
 // JournalPath returns the usual place of the journal for one destination.
 func (e *Export) JournalPath(to *client.Client) string {
 	return filepath.Join(e.Dir, fmt.Sprintf("import-%.8s-%.8s.journal", to.Network().Genesis().Network, to.Collection()))
+}
+
+// OwnCopies leaves out of a journal's copies those that do not say from which network they came, unless the folder has their proofs.
+// One journal may serve the exports of several networks.
+func (e *Export) OwnCopies(copies []client.Copy) []client.Copy {
+	return slices.DeleteFunc(slices.Clone(copies), func(c client.Copy) bool {
+		return c.From == proof.Hash{} && !e.has(stemOf(c.Of)+".proof")
+	})
 }
 
 // OpenJournal opens or begins the journal of imports into a client's collection, and locks it.
@@ -72,7 +83,7 @@ func (j *Journal) read(header []byte) error {
 	}
 	for text := range bytes.Lines(text[len(header):]) {
 		if l := new(line); json.Unmarshal(text, l) == nil {
-			j.earlier[l.Name] = append(j.earlier[l.Name], client.Copy{Of: proof.Ref{Block: l.Block, Revision: l.Old, Hash: l.Hash}, As: l.New})
+			j.earlier[l.Name] = append(j.earlier[l.Name], client.Copy{Of: proof.Ref{Block: l.Block, Revision: l.Old, Hash: l.Hash}, As: l.New, From: l.From})
 		}
 	}
 	return err
@@ -86,7 +97,7 @@ func (j *Journal) Add(name string, copies []client.Copy) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, c := range copies {
-		if err := json.NewEncoder(j.file).Encode(line{name, c.Of.Revision, c.As, c.Of.Block, c.Of.Hash}); err != nil {
+		if err := json.NewEncoder(j.file).Encode(line{name, c.Of.Revision, c.As, c.Of.Block, c.Of.Hash, c.From}); err != nil {
 			return err
 		}
 	}
