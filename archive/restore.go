@@ -52,7 +52,7 @@ type RestoreOptions struct {
 // A file that is already right is not fetched, so to resume, call it again. A large file that was cut short
 // stays as a hidden draft, and the next call goes on from there.
 // One that differs is replaced whole or not at all, and only if some revision has its bytes at that path.
-// The others are kept, and named in a [KeptError]. Files that f does not name are left alone. Whatever f holds and whatever links dir holds, nothing
+// The others are kept, and so is one that is edited meanwhile. They are named in a [KeptError]. Files that f does not name are left alone. Whatever f holds and whatever links dir holds, nothing
 // is written outside dir, nor more files, bytes, folders and links than f's manifest says.
 //
 // From its first change until nothing is missing, dir has a hidden marker, and [Archive.Add] refuses it. A file that is kept is not missing.
@@ -80,10 +80,11 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	if err != nil {
 		return err
 	}
-	perm, top := fs.ModePerm, (*enteredDir)(nil)
-	if _, err := os.Stat(dir); f.own != nil && (o.Sync || errors.Is(err, fs.ErrNotExist)) {
-		perm, top = f.own.Perm|0o700, &enteredDir{perm: f.own.Perm, modified: f.own.Modified}
+	perm := fs.ModePerm
+	if f.own != nil {
+		perm = f.own.Perm | 0o700
 	}
+	_, absent := os.Stat(dir)
 	if err := makeTarget(dir, perm); err != nil {
 		return err
 	}
@@ -93,15 +94,16 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	}
 	defer root.Close()
 	r := &restorer{RestoreOptions: o, folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind), leftovers: make(map[string][]string)}
-	if info, err := root.Stat("."); err == nil && top != nil && info.Mode()&0o700 != 0o700 {
-		_ = root.Chmod(".", info.Mode()|0o700) // an earlier sync has made it read-only
-	}
 	r.target = home.RealPath(dir)
 	r.targetIsHome = home.IsHome(r.target)
-	r.stored, r.spare, r.doubtful, r.pages = make(map[pathKey]Kind), make(map[string]fs.FileInfo), make(map[string]*local), NewCache(windowBytes)
+	r.stored, r.spare, r.doubtful, r.pages = make(map[pathKey]Kind), make(map[string]*local), make(map[string]*local), NewCache(windowBytes)
 	r.network, r.hangUp = context.WithCancelCause(r.files.ctx)
 	defer r.hangUp(nil)
-	if err = r.idle(r.all(r.network, start)); err == nil {
+	r.sweep(".")
+	if err = r.takeTop(errors.Is(absent, fs.ErrNotExist)); err == nil {
+		err = r.idle(r.all(r.network, start))
+	}
+	if err == nil {
 		err = r.finishWaiting()
 	}
 	err = r.files.finish(err)
@@ -116,16 +118,16 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	defer r.marker.Close()
 	if err != nil {
 		r.dirs = slices.DeleteFunc(r.dirs, func(d *enteredDir) bool { return !d.found })
-		r.finishDirs(nil)
+		if r.top != nil && !r.top.found { // that is left to the run which finishes
+			r.top = nil
+		}
+		r.finishDirs(r.top)
 		return errors.Join(append(r.missed, err)...)
 	}
 	if !r.unlisted && !errors.Is(context.Cause(r.network), errNetworkGone) { // or else their files may not have had their turn
 		r.dropLeftovers()
 	}
-	if r.misses > 0 && top != nil { // the next run must be able to write there
-		top.perm |= 0o700
-	}
-	r.finishDirs(top)
+	r.finishDirs(r.top)
 	if r.unset > 0 {
 		r.missed = append(r.missed, fmt.Errorf("%d files or folders are in place, but could not be given their permissions or times: %w", r.unset, r.firstUnset))
 	}
@@ -159,6 +161,7 @@ type restorer struct {
 	files    transfers
 	running  sync.WaitGroup
 	failed   atomic.Pointer[error]
+	top      *enteredDir // what the target is to get; nil if it stays as it is
 	dirs     []*enteredDir
 	entered  map[pathKey]*enteredDir // dirs, each of which was a folder and no link
 	leftOut  map[pathKey]bool        // folders that could not be made, and those below them
@@ -168,6 +171,7 @@ type restorer struct {
 
 	stored map[pathKey]Kind // every entry, but only for Sync
 	pages  *Cache           // of the indexes of other revisions
+	left   []string         // what a sync could not delete or look into
 	asked  bool             // those have been asked about all that was waiting
 
 	target       string // the path of root
@@ -185,9 +189,9 @@ type restorer struct {
 	answered time.Time  // when that last had an answer
 
 	mu          sync.Mutex
-	waiting     []Entry                // those that would take the place of something else
-	doubtful    map[string]*local      // what is in their way, and with Sync the extras
-	spare       map[string]fs.FileInfo // what may go, as it was when that was found out
+	waiting     []Entry           // those that would take the place of something else
+	doubtful    map[string]*local // what is in their way, and with Sync the extras
+	spare       map[string]*local // what may go, as it was when that was found out
 	kept        KeptError
 	leftovers   map[string][]string // abandoned drafts, by their stem
 	markers     map[string][]string // those that this restore stands in for, and its own, by their folders
@@ -269,7 +273,6 @@ func (r *restorer) unlessRefused(err error) error {
 
 // all restores start, the folders that lead to it, and everything below it.
 func (r *restorer) all(ctx context.Context, start Entry) error {
-	r.sweep(".")
 	visit := r.entry
 	if start.Path == "" {
 		r.progress.Total.Store(r.folder.Bytes)
@@ -630,9 +633,17 @@ func (r *restorer) concernsOnlySome(err error) bool {
 }
 
 func (r *restorer) miss(err error) {
+	r.mention(err)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.misses++; r.missedBytes < maxMissedBytes {
+	r.misses++
+}
+
+// mention adds to what the restore will fail with.
+func (r *restorer) mention(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.missedBytes < maxMissedBytes {
 		r.missed, r.missedBytes = append(r.missed, err), r.missedBytes+len(err.Error())
 	}
 }
@@ -787,12 +798,16 @@ func (r *restorer) sweep(dir string) {
 // install moves a draft to its real name, unless making it has failed.
 func (r *restorer) install(draft string, e Entry, err error) error {
 	name := e.Path
-	if err == nil && !r.isSpare(e) {
-		r.keep(name)
-		return r.root.Remove(draft)
-	}
 	if err == nil {
-		if err = r.alter(name, func() error { return r.root.Rename(draft, name) }); errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
+		if err = r.replace(draft, e); errors.Is(err, errUnsaved) {
+			r.keep(name)
+			if err = r.root.Remove(draft); errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return err
+		} else if errors.Is(err, errStranded) {
+			return fmt.Errorf("restore %q: %w", name, err)
+		} else if errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {
 			err = errInTheWay // a folder, which may hold things that we do not have
 		} else if err != nil && r.has(draft) { // or else somebody has removed it, which is not the disk's doing
 			err = unfitIf(err, nameRefusals...)

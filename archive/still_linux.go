@@ -19,20 +19,29 @@ type watch struct {
 	kind   uint32 // of the file system
 }
 
-// beginWatch fails if neither way is open.
-func beginWatch(file *os.File, mapped *mappings) (*watch, error) {
-	w := &watch{fd: int(file.Fd()), name: file.Name()}
+// lease returns a watch that has a lease, unless there is a refusal.
+func lease(file *os.File) (w *watch, refusal, _ error) {
+	w = &watch{fd: int(file.Fd()), name: file.Name()}
 	var disk unix.Statfs_t
 	if err := unix.Fstatfs(w.fd, &disk); err != nil {
-		return nil, &os.PathError{Op: "statfs", Path: w.name, Err: err}
+		return nil, nil, &os.PathError{Op: "statfs", Path: w.name, Err: err}
 	}
 	w.kind = uint32(disk.Type)
 	// We ask about the lease, and want no signal. SIGIO can end a program, and SIGURG is ignored everywhere.
-	_, refusal := unix.FcntlInt(uintptr(w.fd), unix.F_SETSIG, int(unix.SIGURG))
+	_, refusal = unix.FcntlInt(uintptr(w.fd), unix.F_SETSIG, int(unix.SIGURG))
 	if refusal == nil {
 		_, refusal = unix.FcntlInt(uintptr(w.fd), unix.F_SETLEASE, unix.F_RDLCK)
 	}
 	w.leased = refusal == nil
+	return w, refusal, nil
+}
+
+// beginWatch fails if neither way is open.
+func beginWatch(file *os.File, mapped *mappings) (*watch, error) {
+	w, refusal, err := lease(file)
+	if err != nil {
+		return nil, err
+	}
 	mayBeInMemory := w.kind == unix.OVERLAYFS_SUPER_MAGIC && !isOnDisk(w.fd)
 	needsSearch := mayBeInMemory && changedSinceBoot(w.fd)
 	const unsure = "and on this file system nothing would show a change while it is read, so no revision was saved"
@@ -58,8 +67,11 @@ func (w *watch) inMemory() bool {
 }
 
 // excludesWriters reports whether the lease is enough. On other file systems it may miss other machines, or what lies beneath.
-func (w *watch) excludesWriters() bool {
-	return w.leased && (w.inMemory() || w.kind == unix.EXT4_SUPER_MAGIC || w.kind == unix.XFS_SUPER_MAGIC || w.kind == unix.BTRFS_SUPER_MAGIC)
+func (w *watch) excludesWriters() bool { return w.leased && w.isLocal() }
+
+// isLocal reports whether the file system's leases depend on its writers, and on nothing else.
+func (w *watch) isLocal() bool {
+	return w.inMemory() || w.kind == unix.EXT4_SUPER_MAGIC || w.kind == unix.XFS_SUPER_MAGIC || w.kind == unix.BTRFS_SUPER_MAGIC
 }
 
 // state writes the file's dirty pages back, and asks for its times. A network file system must ask its server.

@@ -45,11 +45,12 @@ func (r *restorer) mark(name string) (err error) {
 		if file, at, err = newLocked(r.root, func() string { return path.Join(dir, stem+randomHex(4)) }); err != nil {
 			dir = path.Join(dir, next)
 			continue
-		} else if err := r.syncFolder(dir); err != nil {
+		}
+		// No file depends on the text, so a full disk may drop it.
+		_, _ = fmt.Fprintf(file, "A restore of %q into this folder has not finished, so files may be missing or old.\nRun it to its end. To add the tree as it is, delete this file.\n%s", r.folder.Name, r.topLine())
+		if err := r.syncFolder(dir); err != nil {
 			return errors.Join(err, r.root.Remove(at), file.Close())
 		}
-		// The text is only for people, so a full disk may drop it.
-		_, _ = fmt.Fprintf(file, "A restore of %q into this folder has not finished, so files may be missing or old.\nRun it to its end. To add the tree as it is, delete this file.\n", r.folder.Name)
 		r.marker = file
 		r.noteMarker(at)
 		return nil

@@ -6,15 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"maps"
-	"os"
-	"path"
-	"path/filepath"
 	"slices"
-	"syscall"
+	"strings"
 
 	"lanternpost.org/lanternpost/client"
-	"lanternpost.org/lanternpost/internal/storage/home"
 )
 
 // This file sees to it that a restore replaces or deletes only what some revision has at that path. See journal/restoring.md.
@@ -49,8 +46,9 @@ var errUnsaved = errors.New("what has that name now was never saved")
 
 // A local is something in the target, as it was when it was looked at.
 type local struct {
+	at   string
 	info fs.FileInfo
-	like likeness
+	like likeness // zero for a folder
 }
 
 // look returns nil if a path has nothing, or a folder.
@@ -59,15 +57,24 @@ func (r *restorer) look(at string) *local {
 	if err != nil || info.IsDir() {
 		return nil
 	}
-	return &local{info, likenessAt(r.root, at, info)}
+	return r.localOf(at, info)
 }
 
-// isIn reports whether an entry of a folder is the same as what is at its path.
-func (r *restorer) isIn(f *Folder, e Entry, l *local) bool {
-	if e.Kind != File || e.hasDigest() {
-		return e.Kind != Dir && l.like == likenessOf(e)
+func (r *restorer) localOf(at string, info fs.FileInfo) *local {
+	if info.IsDir() {
+		return &local{at: at, info: info}
 	}
-	file, _, err := openFile(r.root, e.Path)
+	return &local{at, info, likenessAt(r.root, at, info)}
+}
+
+// isIn reports whether an entry of a folder is the same as a local.
+func (r *restorer) isIn(f *Folder, e Entry, l *local) bool {
+	if e.Kind == Dir || l.info.IsDir() {
+		return e.Kind == Dir && l.info.IsDir()
+	} else if e.Kind != File || e.hasDigest() {
+		return l.like == likenessOf(e)
+	}
+	file, _, err := openFile(r.root, l.at)
 	if err != nil {
 		return false
 	}
@@ -86,29 +93,32 @@ func (r *restorer) mustWait(e Entry) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if same {
-		r.spare[e.Path] = l.info
+		r.spare[e.Path] = l
 	} else if r.waiting = append(r.waiting, e); l != nil {
 		r.doubtful[e.Path] = l
 	}
 	return !same
 }
 
-// isSpare reports whether what is at a path now may go. It may have been written since it was judged, or by another restore.
-func (r *restorer) isSpare(e Entry) bool {
-	now, err := r.root.Lstat(e.Path)
-	if r.Overwrite || errors.Is(err, fs.ErrNotExist) || err == nil && (now.IsDir() || isAlias(r.root, e.Path)) { // nothing replaces a folder or an alias
-		return true
-	} else if err != nil {
-		return errors.Is(err, syscall.ENAMETOOLONG) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EILSEQ) // nothing can have such a name
-	}
+// isSpare reports whether a local may go from e's path: it has the bytes that were judged there, or e's own.
+// Its size and times show nothing, since a program may keep them, and some disks have no time of last change.
+func (r *restorer) isSpare(e Entry, l *local) bool {
 	r.mu.Lock()
 	then := r.spare[e.Path]
 	r.mu.Unlock()
-	if then != nil && os.SameFile(then, now) && then.Size() == now.Size() && then.ModTime().Equal(now.ModTime()) {
+	return l != nil && (then != nil && then.like == l.like || r.isIn(r.folder, e, l))
+}
+
+// isWorthFetching reports whether an entry that has had to wait is likely to get its place.
+func (r *restorer) isWorthFetching(e Entry) bool {
+	r.mu.Lock()
+	judged := r.spare[e.Path] != nil
+	r.mu.Unlock()
+	if judged || r.Overwrite {
 		return true
 	}
 	l := r.look(e.Path)
-	return l != nil && r.isIn(r.folder, e, l)
+	return l == nil || r.isSpare(e, l)
 }
 
 // keep notes a path that is left as it was.
@@ -121,58 +131,114 @@ func (r *restorer) keep(at string) {
 // fewPaths is how many paths are looked up one by one. More take a walk of each index.
 const fewPaths = 32
 
-// judge goes through the folder's revisions, newest first, until it has found all of some locals. Those that it finds are spare.
+// judge goes through the folder's revisions, newest first, until it has found all the files and links among some locals. What it finds is spare.
+// It goes only by a confirmed log, since any other may list revisions that have been pruned.
 func (r *restorer) judge(locals map[string]*local) {
-	if len(locals) == 0 || r.Overwrite {
+	var sought string // one that is still to be found
+	seeks := func() bool {
+		if l := locals[sought]; l != nil && !l.info.IsDir() {
+			return true
+		}
+		for at, l := range locals {
+			if sought = at; !l.info.IsDir() {
+				return true
+			}
+		}
+		return false
+	}
+	if r.Overwrite || !seeks() {
 		return
 	}
-	f, ctx := r.folder, r.network
-	a := &Archive{blocks: f.archive.chunks, chunks: f.archive.chunks, unhidden: f.archive.unhidden, timeout: f.archive.timeout, Cache: r.pages}
-	var history []*client.Block
-	unknown := a.persist(ctx, func() (err error) {
-		history, err = a.log(ctx, a.chunks, f.Name)
-		return err
-	})
-	if unknown == nil && len(history) > 0 && !confirmed(history[0]) {
-		unknown = errors.New("the list of revisions is unconfirmed")
-	} else if len(history) > 0 && history[0].Deleted { // they wait to be erased, as do those that a prune has taken out of the log
-		history = nil
+	var blurs bool
+	if r.has(strings.ToUpper(sought)) && r.has(strings.ToLower(sought)) { // the probe would change the time of a folder that is kept
+		blurs, _ = ignoresCase(r.root, sought)
 	}
-	for _, b := range history {
-		if len(locals) == 0 || ctx.Err() != nil {
-			break
-		} else if !mayBeManifest(b) {
-			continue
-		}
-		var old *Folder
-		err := a.persist(ctx, func() (err error) {
-			old, err = a.open(ctx, f.Name, client.GetOptions{Revision: b.Revision, AnyHolder: true})
-			return err
-		})
+	var unknown error
+	for old, err := range r.keptRevisions(r.network) {
 		if err == nil {
-			err = r.findIn(ctx, old, locals)
+			err = r.findIn(r.network, old, locals, blurs)
 		}
 		if !errors.Is(err, ErrFormat) {
 			unknown = cmp.Or(unknown, err)
 		}
+		if !seeks() || r.network.Err() != nil {
+			break
+		}
 	}
-	if unknown = cmp.Or(unknown, context.Cause(ctx)); unknown != nil && len(locals) > 0 {
+	if unknown = cmp.Or(unknown, context.Cause(r.network)); unknown != nil && seeks() {
 		r.kept.Unknown = fmt.Errorf("%w: %v", client.ErrRefused, unknown)
 	}
 }
 
-// findIn takes those that one revision has out of some locals.
-func (r *restorer) findIn(ctx context.Context, old *Folder, locals map[string]*local) error {
+// keptRevisions yields, newest first, the revisions of the folder or object that do not wait to be erased, or why one cannot be had.
+func (r *restorer) keptRevisions(ctx context.Context) iter.Seq2[*Folder, error] {
+	f, name := r.folder, r.folder.Name
+	if f.isObject {
+		name = f.Block.Proof.Proposal.Name
+	}
+	a := &Archive{blocks: f.archive.chunks, chunks: f.archive.chunks, unhidden: f.archive.unhidden, timeout: f.archive.timeout, Cache: r.pages}
+	return func(yield func(*Folder, error) bool) {
+		var history []*client.Block
+		err := a.persist(ctx, func() (err error) {
+			if history, err = a.log(ctx, a.chunks, name); err == nil && len(history) > 0 && !confirmed(history[0]) {
+				return fmt.Errorf("%w: the list of revisions is unconfirmed", client.ErrRefused)
+			}
+			return err
+		})
+		if err != nil {
+			yield(nil, err)
+			return
+		} else if len(history) > 0 && history[0].Deleted {
+			return
+		}
+		heads := make([]*ObjectHead, len(history))
+		for i, b := range history {
+			if b.Deleted || !f.isObject && !mayBeManifest(b) {
+				continue
+			}
+			var old *Folder
+			err := a.persist(ctx, func() (err error) {
+				old, err = a.openAs(ctx, name, client.GetOptions{Revision: b.Revision, AnyHolder: true}, parseRoot)
+				return err
+			})
+			if err == nil && old.isObject {
+				o, _ := ParseObject(old.Block.Data)
+				heads[i] = &o.ObjectHead
+				isDeleted := func(v *ObjectVersion) bool { return v.ID == o.Version && v.Deleted }
+				if !f.isObject || o.Marker || slices.ContainsFunc(ObjectVersions(history[:i+1], heads[:i+1]), isDeleted) {
+					continue
+				}
+				old.rename(f.ObjectPath())
+			}
+			if !yield(old, err) || f.isObject && err != nil && !errors.Is(err, ErrFormat) { // it may have deleted older versions
+				return
+			}
+		}
+	}
+}
+
+// findIn takes those that one revision has out of some locals. If the disk blurs names, the revision may have them in another case.
+func (r *restorer) findIn(ctx context.Context, old *Folder, locals map[string]*local, blurs bool) error {
+	spellings := make(map[string]string)
+	if blurs {
+		for at := range locals {
+			spellings[strings.ToUpper(at)] = at
+		}
+	}
 	visit := func(e Entry) error {
-		if l := locals[e.Path]; l != nil && r.isIn(old, e, l) {
+		l := locals[e.Path]
+		if l == nil && blurs {
+			l = locals[spellings[strings.ToUpper(e.Path)]]
+		}
+		if l != nil && r.isIn(old, e, l) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.spare[e.Path] = l.info
-			delete(locals, e.Path)
+			r.spare[l.at] = l
+			delete(locals, l.at)
 		}
 		return nil
 	}
-	if len(locals) > fewPaths {
+	if len(locals) > fewPaths || blurs {
 		return old.Walk(ctx, visit)
 	}
 	for _, at := range slices.Collect(maps.Keys(locals)) {
@@ -185,26 +251,12 @@ func (r *restorer) findIn(ctx context.Context, old *Folder, locals map[string]*l
 	return nil
 }
 
-// clear removes what stands where a folder is to be, or a file that the revision does not have.
-func (r *restorer) clear(at string) error {
-	err := r.alter(at, func() error {
-		if !r.isSpare(Entry{Path: at, Kind: Dir}) {
-			return errUnsaved
-		}
-		return r.root.Remove(at)
-	})
-	if errors.Is(err, errUnsaved) {
-		r.keep(at)
-	}
-	return err
-}
-
 // finishWaiting restores the entries that were put off, and with Sync deletes what the revision does not have.
 func (r *restorer) finishWaiting() error {
-	var extras []string
+	var extras []extra
 	whole := r.Sync && r.misses == 0
 	if whole { // or else a file here may be the last copy of one that could not be fetched
-		extras = r.extrasIn("", false)
+		extras = r.extrasIn("", "")
 	}
 	r.judge(r.doubtful)
 	r.asked = true
@@ -212,18 +264,23 @@ func (r *restorer) finishWaiting() error {
 	for _, e := range r.waiting {
 		blocked[e.Path] = true
 	}
-	inTheWay := func(at string) bool {
-		for ; at != "" && !blocked[at]; at = parent(at) {
+	var inTheWay, others []extra
+	for _, x := range extras {
+		if blocked[x.top] {
+			inTheWay = append(inTheWay, x)
+		} else {
+			others = append(others, x)
 		}
-		return at != ""
 	}
-	r.remove(extras, inTheWay)
+	r.remove(inTheWay, true)
 	slices.SortFunc(r.waiting, func(a, b Entry) int { return cmp.Compare(sortKey(a.Path), sortKey(b.Path)) })
 	var err error
 	for _, e := range r.waiting {
 		if info, absent := r.root.Lstat(e.Path); absent == nil && info.IsDir() && whole {
-			continue // something in it is kept, or else the comparison at the end finds it
-		} else if !r.isSpare(e) {
+			if slices.ContainsFunc(r.left, func(at string) bool { return strings.HasPrefix(at+"/", e.Path+"/") }) {
+				r.miss(fmt.Errorf("restore %q: %w", e.Path, errInTheWay))
+			} // or else something in it is kept, or the comparison at the end finds it
+		} else if !r.isWorthFetching(e) {
 			r.keep(e.Path)
 		} else if err = r.place(e); err != nil {
 			break
@@ -233,67 +290,7 @@ func (r *restorer) finishWaiting() error {
 		err = r.startPack()
 	}
 	if err = r.idle(err); err == nil && r.misses == 0 {
-		r.remove(extras, func(at string) bool { return !inTheWay(at) })
+		r.remove(others, false)
 	}
 	return cmp.Or(err, context.Cause(r.files.ctx))
-}
-
-// extrasIn returns what a folder of the target has and the revision does not, each folder after its contents.
-func (r *restorer) extrasIn(dir string, isExtra bool) (extras []string) {
-	list, err := readDir(r.root.FS(), path.Join(".", dir))
-	if err != nil {
-		r.miss(fmt.Errorf("sync %q: %w", path.Join(".", dir), err))
-	}
-	isHome := home.IsHome(filepath.Join(r.target, dir))
-	for _, item := range list {
-		at := path.Join(dir, item.Name())
-		kind, stored := r.stored[keyOf(at)]
-		switch {
-		case stored && !isExtra && (kind == Dir || !item.IsDir()):
-			if kind == Dir && item.IsDir() {
-				extras = append(extras, r.extrasIn(at, false)...)
-			}
-		case !stored && r.isOtherSpelling(at):
-		case (draftPattern.MatchString(item.Name()) || markerPattern.MatchString(item.Name())) && !item.IsDir():
-			if isExtra { // the other folders have been swept
-				removeIfAbandoned(r.root, at)
-			}
-		case isHome && home.Keeps(item.Name()):
-			r.miss(fmt.Errorf("sync %q: %w", at, errHome))
-		case item.IsDir():
-			extras = append(append(extras, r.extrasIn(at, true)...), at)
-		case item.Type()&^fs.ModeSymlink == 0:
-			if extras = append(extras, at); !r.Overwrite {
-				if l := r.look(at); l != nil {
-					r.doubtful[at] = l
-				}
-			}
-		}
-	}
-	return extras
-}
-
-// isOtherSpelling reports whether the disk lists one of the revision's entries under this path.
-func (r *restorer) isOtherSpelling(at string) bool {
-	hash := keyOf(r.blur(at))
-	if _, claimed := r.claimed[[8]byte(hash[:])]; !claimed {
-		return false
-	}
-	same, _ := ignoresCase(r.root, at)
-	return same || r.normalizing
-}
-
-// remove deletes some of the extras. A folder stays if anything in it has.
-func (r *restorer) remove(extras []string, some func(at string) bool) {
-	for _, at := range extras {
-		if !some(at) || r.network.Err() != nil {
-			continue
-		}
-		if info, err := r.root.Lstat(parent(at) + "/."); parent(at) != "" && err == nil && info.Mode()&0o700 != 0o700 {
-			_ = r.root.Chmod(parent(at), info.Mode()|0o700) // an earlier revision had it read-only
-		}
-		if err := r.clear(at); err != nil && !errors.Is(err, errUnsaved) && !errors.Is(err, syscall.ENOTEMPTY) && !errors.Is(err, fs.ErrNotExist) {
-			r.miss(fmt.Errorf("sync %q: %w", at, err))
-		}
-	}
 }

@@ -65,6 +65,7 @@ func (e *Export) addEarlier(earlier index) error {
 			lost[stem] = ""
 		}
 	}
+	e.unlisted = more
 	e.Add(more)
 	maps.DeleteFunc(lost, func(stem, _ string) bool { return proven[stem] || entries[stem].Unsaved })
 	e.setLost(lost)

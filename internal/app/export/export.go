@@ -49,7 +49,8 @@ type Export struct {
 	Maker      proof.Key // who signs the index; zero if nobody does
 	Vouched    bool      // after Open, whether that is somebody whose word is taken
 
-	signer proof.Secret
+	signer   proof.Secret
+	unlisted []*client.Remnant // after Write, those that only the folder has, even if they have been erased and are not in the index
 }
 
 // Write puts the proofs of a salvage in dir. Those that are there already stay a part of the export, unless they have been pruned since.

@@ -83,7 +83,13 @@ func (e *Export) networksOfProofs() map[proof.Hash]bool {
 // Bridge mends the proofs that were exported before their stewards retired, and that the network no longer lists.
 // The function is that of [client.Network.Bridge]. Once that fails, the others stay as they are, and unheard says why.
 func (e *Export) Bridge(ctx context.Context, bridge func(context.Context, *proof.Proof) (proof.Verified, error)) (unheard, err error) {
-	stale := slices.DeleteFunc(slices.Concat(e.Blocks...), func(r *client.Remnant) bool { return !r.Unchecked() || r.Verdict() != proof.Unanchored })
+	var stale []*client.Remnant
+	seen := make(map[*client.Remnant]bool)
+	for _, r := range append(slices.Concat(e.Blocks...), e.unlisted...) {
+		if r.Unchecked() && r.Verdict() == proof.Unanchored && !seen[r] {
+			stale, seen[r] = append(stale, r), true
+		}
+	}
 	var failure atomic.Pointer[error]
 	_ = Each(ctx, stale, func(ctx context.Context, r *client.Remnant) error {
 		v, err := bridge(ctx, r.Proof())
