@@ -23,7 +23,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -291,12 +290,9 @@ func TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo(t *testing.T) {
 	all.Wait()
 }
 
-// The test above has one such line, and so fails only now and then.
+// The test above has one such line, and so would show a fault only now and then.
 func TestManyGatewaysOnDeepSlowLinesRefuseNoWrite(t *testing.T) {
 	slow.Test(t)
-	if knownbug.OpenTimed(t, "writes-5900", "PUT: 50[34] ") {
-		return
-	}
 	w := startTown(t)
 	var all sync.WaitGroup
 	for range 30 {

@@ -1,6 +1,6 @@
-# writes-5900: A gateway on a very slow line with a deep queue refuses some writes that are moving
+# writes-5900: A gateway on a very slow line with a deep queue refused some writes that were moving
 
-Status: open.
+Status: fixed.
 
 **Found by.** CI, on `a0ad17af`, where it was the only failure in 62 jobs: `TestNoCallFailsWhileItsBytesAreMovingAndAllOthersDo`.
 
@@ -15,8 +15,15 @@ Thirty such lines at once make it common. These are the writes that failed, of 2
 
 So both have it, and these runs cannot rank them. `7748687b` was not tried.
 
-**Cause.** Not traced. The message comes from `awaitBytes`, when the call ends or the term changes. Failures came after 13 to 37 s, so we suspect that a write whose bytes wait in the router behind those of its fellows sees no progress for ten seconds.
+**Cause.** No write stood still for ten seconds, as we had guessed. Its clock lost time that had been excused, in all 51 failures that were logged.
 
-**Fix.** None was tried. Until there is one, the test that found it can fail in any run.
+1. `Deadline.Excuse` ignored all time before the end of the last excuse. Reports come late, from many connections, so a short one cancelled most of a long one just behind it.
+2. `Line` kept only its latest clog, which a call reads only when its time is up. One prompt answer erased the rest, and a late report could not close a lull.
 
-**Test.** `TestManyGatewaysOnDeepSlowLinesRefuseNoWrite` in `e2e/outside`, marked as expected to fail.
+**Fix.** Excuses count in any order, and a line keeps its last ten clogs. On four cores that took the failed writes from 35 of 720 to none of 1,440. The first change alone left a write 2.9 s at the least, and both 6.4 s.
+
+As first built, any second between two prompt answers passed for a clog, so a call to a dead cohort would wait for as long as a large upload beside it lasted. A clog is now kept only if a short exchange was late in it.
+
+**Not changed.** A dial and a single request get no excuse for a clog, and `Limit.hasRoom` takes writes behind one for stalled. Each of those costs a repeat or a longer queue, and ends no call.
+
+**Test.** `TestExcusesCountInAnyOrder`, `TestAClogIsExcusedAfterItHasEnded`, `TestTheTimeBetweenPromptAnswersIsNoClog` and `TestALateReportClosesALull` in `internal/flow`, and `TestManyGatewaysOnDeepSlowLinesRefuseNoWrite` in `e2e/outside`.
