@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"unicode"
 
 	"lanternpost.org/lanternpost/client"
 )
@@ -85,15 +86,30 @@ func (list exclusions) checkMatched() error {
 		case x.first != "":
 		case x.invalid != nil:
 			return fmt.Errorf("%w: exclude %q: %w", client.ErrBadInput, x.text, x.invalid)
-		case strings.TrimSpace(x.text) != x.text: // as a list from Windows has it, though git would drop that
-			return fmt.Errorf("%w: the pattern %q matches nothing, and begins or ends with a space or a line break, so nothing was added; "+
-				"drop that, or put it in brackets if it is meant", client.ErrBadInput, x.text)
+		case hasUnseen(x.text):
+			return fmt.Errorf("%w: the pattern %+q matches nothing, and begins or ends with a space or has a line break or an invisible character, so nothing was added; "+
+				"give each pattern by itself and without that, or put the character in brackets if it is meant", client.ErrBadInput, x.text)
 		case !x.optional:
 			return fmt.Errorf("%w: the pattern %q matches nothing outside the folders that are left out anyway, so nothing was added; "+
 				"correct it, or give it with --ignore if it need not match", client.ErrBadInput, x.text)
 		}
 	}
 	return nil
+}
+
+// hasUnseen reports whether a pattern has a character that its writer may not have seen, as a list from an editor or a web page can.
+// One in brackets is meant. A byte that is no UTF-8 is a letter of an older encoding, unless it is the mark of UTF-16.
+func hasUnseen(pattern string) bool {
+	text := classOrEscape.ReplaceAllStringFunc(pattern, func(s string) string {
+		if s[0] == '[' {
+			return "x"
+		}
+		return s
+	})
+	return strings.TrimSpace(pattern) != pattern || strings.HasPrefix(text, "\xff\xfe") || strings.HasPrefix(text, "\xfe\xff") ||
+		strings.ContainsFunc(text, func(c rune) bool {
+			return c != ' ' && unicode.In(c, unicode.Cc, unicode.Cf, unicode.Z, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
+		})
 }
 
 // exactPattern returns, in quotes, the pattern for one path and no other.
