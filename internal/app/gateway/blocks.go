@@ -184,7 +184,7 @@ func readBody(r *http.Request) ([]byte, error) {
 	} else if len(data) > proof.MaxBlockBytes {
 		return nil, client.ErrTooLarge
 	} else if what := cmp.Or(home.SecretIn(data), secretInForm(r.Header, data)); what != "" {
-		return nil, fmt.Errorf("%w: the body is %s, and whoever can reach the network can read a block", client.ErrBadInput, what)
+		return nil, fmt.Errorf("%w: the body holds %s, and whoever can reach the network can read a block", client.ErrBadInput, what)
 	}
 	return data, nil
 }
@@ -197,8 +197,8 @@ func secretInForm(h http.Header, body []byte) (what string) {
 		if err != nil {
 			break
 		}
-		head, _ := io.ReadAll(io.LimitReader(part, home.KeyHeadBytes))
-		what = home.SecretIn(head, part.FileName())
+		file, _ := io.ReadAll(part)
+		what = home.SecretIn(file, part.FileName())
 	}
 	return what
 }
