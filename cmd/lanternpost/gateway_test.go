@@ -265,7 +265,7 @@ func testGatewayFolders(t *testing.T, n *network) {
 	path := "/files/" + n.Collection.String() + "/"
 	b := browser{t, n.Gateway + path}
 	tag := b.get(200, "site/index.html").is(page).
-		has("Content-Type: text/html; charset=utf-8", "Content-Security-Policy: sandbox", "X-Content-Type-Options: nosniff").Get("ETag")
+		has("Content-Type: text/html; charset=utf-8", "Content-Security-Policy: sandbox allow-downloads", "X-Content-Type-Options: nosniff").Get("ETag")
 	b.get(304, "site/index.html", "If-None-Match: "+tag)
 	b.get(200, "site/sub/large").is(large)
 	b.get(206, "site/sub/large", "Range: bytes=1048570-1048580").is(large[1048570:1048581])

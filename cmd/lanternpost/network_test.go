@@ -62,6 +62,8 @@ func TestWithTheDefaults(t *testing.T) {
 		"quota is enforced and can be freed":         testQuota,
 		"a quota cannot be spent in one cohort":      testQuotaInOneCohort,
 		"stored page in a browser":                   testStoredPageIsHarmless,
+		"a listing's links download in a browser":    testListingDownloads,
+		"pages name no volunteer":                    testPagesNameNoVolunteer,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, n) })
 	}

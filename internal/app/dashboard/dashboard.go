@@ -4,8 +4,8 @@
 //	/block?collection=ID&name=N    one block: its holders, signers and history
 //	/peers, /collections           what each has room for, and uses
 //
-// Pages are made here and load nothing else. They change nothing and hold no
-// secret, and their policy lets no script run but the one that refreshes them.
+// Pages are made here and load nothing else. They change nothing and hold no secret, and no volunteer's
+// name or address. Their policy lets no script run but the one that refreshes them.
 package dashboard
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/discreet"
 	"lanternpost.org/lanternpost/internal/app/room"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/proof"
@@ -45,6 +46,7 @@ var (
 		"bytes":  func(n any) string { return humanize.Bytes(uint64(number(n))) },
 		"short":  func(id any) string { return fmt.Sprintf("%.8s", id) },
 		"ago":    humanize.Time,
+		"told":   func(words any) string { return discreet.Text(fmt.Sprint(words)) },
 	}).Parse(markup))
 
 	// Stored files share this origin, so 'self' would let any writer supply a script.

@@ -108,7 +108,7 @@ func refuseWithheld(w http.ResponseWriter, r *http.Request, err error) bool {
 	if !ok || r.Method == methodPropfind {
 		return false
 	}
-	query, what := r.URL.Query(), "the answer as it is"
+	query, what, why := r.URL.Query(), "the answer as it is", forStrangers(err, http.StatusServiceUnavailable)
 	if !e.revision.IsZero() {
 		what = "the newest proven revision, " + e.revision.String()
 		if query.Has("revision") {
@@ -122,9 +122,9 @@ func refuseWithheld(w http.ResponseWriter, r *http.Request, err error) bool {
 	if strings.Contains(r.Header.Get("Accept"), "text/html") {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.WriteHeader(http.StatusServiceUnavailable)
-		withheldPage.Execute(w, map[string]string{"Why": err.Error(), "Link": link, "What": what})
+		withheldPage.Execute(w, map[string]string{"Why": why, "Link": link, "What": what})
 	} else {
-		refuse(w, r, http.StatusServiceUnavailable, fmt.Sprintf("%v; to accept %s, ask for %s%s", err, what, publicPath(r), link))
+		refuse(w, r, http.StatusServiceUnavailable, fmt.Sprintf("%v; to accept %s, ask for %s%s", why, what, publicPath(r), link))
 	}
 	return true
 }

@@ -32,6 +32,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/app/discreet"
 	"lanternpost.org/lanternpost/internal/base/recent"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
@@ -51,10 +52,10 @@ const (
 
 // Config says what a gateway serves.
 type Config struct {
+	Genesis func(context.Context) (*proof.Genesis, error) // for new readers
 	// Client returns the gateway's client for a collection.
-	Genesis func(context.Context) (*proof.Genesis, error) // with seeds that answer, for new readers
-	Client  func(collection proof.Key) (*client.Client, error)
-	Token   string // what a write must present
+	Client func(collection proof.Key) (*client.Client, error)
+	Token  string // what a write must present
 	// Timeout is the flag --timeout, whose comment in internal/app/cli says why it is off. See journal/slow-lines.md.
 	Timeout    time.Duration // of one whole call to the network; zero bounds only its time without progress
 	Pages      http.Handler  // the dashboard and the reading room, which take all other paths
@@ -98,7 +99,7 @@ func New(c Config) http.Handler {
 		genesis, err := c.Genesis(r.Context())
 		if err == nil && !endedByCondition(w, r) {
 			w.Header().Set("Content-Type", "application/json")
-			_, _ = w.Write(genesis.File())
+			_, _ = w.Write(discreet.Genesis(genesis).File())
 		}
 		return err
 	}))
@@ -152,8 +153,8 @@ func newMeter(registry prometheus.Registerer) func(route string, h http.Handler)
 // These values of headers are shared by all replies.
 var (
 	// In a sandbox a stored page runs no script, sends no form, and has an
-	// origin of its own instead of the one it shares with the dashboard.
-	sandbox, noSniff = []string{"sandbox"}, []string{"nosniff"}
+	// origin of its own instead of the one it shares with the dashboard. Its links may lead to downloads, as those of a listing must.
+	sandbox, noSniff = []string{"sandbox allow-downloads"}, []string{"nosniff"}
 	// A cache may keep a copy of the newest revision, but must ask whether it still is that.
 	cacheAndAsk  = []string{"no-cache"}
 	cacheForGood = []string{"public, max-age=31536000, immutable"}
@@ -225,6 +226,8 @@ func forStrangers(err error, code int) string {
 		return "the write may have taken effect, but this gateway has a fault of its own, which its log describes"
 	case onDisk, code == http.StatusInternalServerError && !errors.Is(err, archive.ErrNewerFormat):
 		return "this gateway has a fault of its own, which its log describes"
+	case code >= http.StatusInternalServerError:
+		return discreet.Text(err.Error())
 	}
 	return err.Error()
 }

@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/app/discreet"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -60,7 +61,7 @@ type settings struct {
 }
 
 func (s settings) render(g *proof.Genesis) []byte {
-	s.Genesis = string(g.File())
+	s.Genesis = string(discreet.Genesis(g).File())
 	reach := "connect-src 'self'; media-src 'self' blob:; worker-src 'self'"
 	if s.Standalone {
 		reach = "connect-src http: https:; media-src blob:"
