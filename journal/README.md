@@ -18,7 +18,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | load | [at a server](load.md), [a node's line, and loss](one-line.md), [at a caller](calling-load.md), [reads against writes](reads-first.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [where the time goes](where-the-time-goes.md), [when all are late at once](late-crowds.md), [what grew with the network](scale.md), [earlier runs on many machines](earlier-scale.md), [a steward of 100,000 peers](heartbeats.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md), [the guards](guards.md), [earlier figures](earlier-figures.md) |
 | operators | [one verdict, and true causes](verdict.md), [showing that a copy exists](holding.md), [checking a collection](check.md), [adding an unchanged tree](stamps.md), [S3](s3.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
-| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [unexplained leads](leads.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [a year of churn](year.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [the order of the checks](ci-order.md), [reviews](review.md), [the tests that went](gone-tests.md), [the work that was set aside](set-aside.md), [merging it](merging.md), [ending the wrong answers](wrong-answers.md) |
+| checking | [protocol code and the simulator](protocol-shape.md), [rare failures](rare-failures.md), [unexplained leads](leads.md), [liars that know no script](contests.md), [breaking each rule](mutations.md), [the lab](lab.md), [a volunteer's week](life.md), [a year of churn](year.md), [the yardstick](yardstick.md), [the checker](checker.md), [the benchmark](bench.md), [a test for each promise](promise-tests.md), [the check from outside](outside-check.md), [flaky tests](flaky-tests.md), [the order of the checks](ci-order.md), [reviews](review.md), [the tests that went](gone-tests.md), [the work that was set aside](set-aside.md), [what was left behind in `03c20a60`](left-behind.md), [merging it](merging.md), [ending the wrong answers](wrong-answers.md) |
 
 ## Things that we built and deleted
 
@@ -60,7 +60,6 @@ Each file says what was tried, or that nothing was. [The known issues](../docs/k
 - [writes-43](bugs/writes-43.md): Two liars can lure a write that keeps losing races at one or two members
 - [repair-95](bugs/repair-95.md): At a spent quota, lost races can hold up a prune that keeps several revisions
 - [verdict-61](bugs/verdict-61.md): One member can hold up `where` again for each block of a folder
-- [writes-5900](bugs/writes-5900.md): A gateway on a very slow line with a deep queue refuses some writes that are moving
 - [transport-468](bugs/transport-468.md): One stalling member makes a gateway take 3 to 5 s over each new name
 - [writes-465](bugs/writes-465.md): Behind an unfinished write of 1 MiB, a conditional write downloads over 20 MB
 - [transport-210](bugs/transport-210.md): A peer that is open on IPv4 and closed on IPv6 is out of reach of those who have only IPv6
@@ -106,6 +105,11 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [outside-6503](bugs/outside-6503.md): No download link in `/files` worked in a browser
+- [outside-6502](bugs/outside-6502.md): A gateway showed any visitor the volunteers' names and addresses
+- [archive-6501](bugs/archive-6501.md): A home's secret inside a longer file was published
+- [archive-6500](bugs/archive-6500.md): An `--ignore` with an invisible character, or with two lines, published the file
+- [writes-5900](bugs/writes-5900.md): A gateway on a very slow line with a deep queue refused some writes that were moving
 - [archive-3300](bugs/archive-3300.md): `gc` could erase the chunks of an open upload's part that a listing lacked
 - [archive-3205](bugs/archive-3205.md): `add` took a half-restored tree with no draft for a deletion
 - [stewards-3306](bugs/stewards-3306.md): With one liar, stewards that follow could help to decide two blocks at one height
