@@ -63,17 +63,22 @@ func compare(s source, m *Manifest, path string) error {
 	if err != nil {
 		return err
 	}
+	var others []string // which are not listed as they were signed
 	err = tree.walk(func(_ *os.Root, info fs.FileInfo, at string) error {
-		name := cmp.Or(tree.lone, at)
-		if !present[name] {
-			name = composed[name]
+		if name := cmp.Or(tree.lone, at); present[name] {
+			delete(present, name)
+		} else if composed[name] != "" || info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
+			others = append(others, at)
 		}
-		if !present[name] && info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
-			found = append(found, Difference{Path: at, Change: Added})
-		}
-		delete(present, name)
 		return nil
 	})
+	for _, at := range others {
+		if name := composed[cmp.Or(tree.lone, at)]; present[name] { // so the disk has not listed that one too
+			delete(present, name)
+		} else {
+			found = append(found, Difference{Path: at, Change: Added})
+		}
+	}
 	for name := range present {
 		if !strings.HasSuffix(name, "/") {
 			found = append(found, Difference{Path: name, Change: Removed})

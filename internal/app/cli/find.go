@@ -32,7 +32,10 @@ func describeFound(f *archive.Folder, e archive.Entry, doubts *marksResult) foun
 }
 
 // loosely returns what a name has in common with its other cases, and its other ways of encoding accents.
-func loosely(name string) string { return strings.ToLower(norm.NFC.String(name)) }
+func loosely(name string) string {
+	// By way of capitals, since a letter can have two small forms, as sigma has. Each stays one letter, for the sake of "?".
+	return strings.ToLower(strings.ToUpper(norm.NFC.String(name)))
+}
 
 func (cmd *findCommand) Run(ctx context.Context, g *globals) error {
 	if cmd.Name == "" && !cmd.Revision.IsZero() {
