@@ -105,6 +105,10 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [archive-6507](bugs/archive-6507.md): `verify` blamed a signed file for its twin
+- [archive-6506](bugs/archive-6506.md): `find` missed Greek names in another case
+- [archive-6505](bugs/archive-6505.md): A zip file moved old dates a century ahead
+- [archive-6504](bugs/archive-6504.md): A zip file that was cut short passed for whole behind nginx
 - [outside-6503](bugs/outside-6503.md): No download link in `/files` worked in a browser
 - [outside-6502](bugs/outside-6502.md): A gateway showed any visitor the volunteers' names and addresses
 - [archive-6501](bugs/archive-6501.md): A home's secret inside a longer file was published

@@ -63,6 +63,7 @@ func TestWithTheDefaults(t *testing.T) {
 		"a quota cannot be spent in one cohort":      testQuotaInOneCohort,
 		"stored page in a browser":                   testStoredPageIsHarmless,
 		"a listing's links download in a browser":    testListingDownloads,
+		"a whole revision has a length":              testWholeHasALength,
 		"pages name no volunteer":                    testPagesNameNoVolunteer,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, n) })

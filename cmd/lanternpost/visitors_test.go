@@ -30,3 +30,15 @@ func testPagesNameNoVolunteer(t *testing.T, n *network) {
 		t.Errorf("/peers gives %d: %s", reply.StatusCode, page)
 	}
 }
+
+func testWholeHasALength(t *testing.T, n *network) {
+	dir := t.TempDir()
+	check(t, os.WriteFile(filepath.Join(dir, "map"), make([]byte, 200<<10), 0o644))
+	n.owner(t).run("add", dir, "lengths")
+	for _, format := range []string{"tar", "zip"} {
+		reply, file := browser{t, n.Gateway}.send(http.MethodGet, "/files/"+n.Collection.String()+"/lengths/?allow-unconfirmed&format="+format, nil, nil)
+		if reply.StatusCode != 200 || reply.ContentLength != int64(len(file)) {
+			t.Errorf("%s: %d, with %d bytes of %d", format, reply.StatusCode, len(file), reply.ContentLength)
+		}
+	}
+}

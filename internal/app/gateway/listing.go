@@ -189,8 +189,12 @@ func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.
 	}
 	page.addMarks(folder.Doubts())
 	if dir.Path == "" {
-		// This is no link, since a page in a sandbox may start no download.
-		page.add(row{Name: "To get all of this as one file, with its receipt, ask for this address with ?format=tar or ?format=zip."})
+		// This is no link, since a program that copies the folder would follow it.
+		format := "?format="
+		if query != "" {
+			format = query + "&format="
+		}
+		page.add(row{Name: fmt.Sprintf("To get all of this as one file, with its receipt, ask for this folder with %star or %[1]szip.", format)})
 	}
 	return nil
 }

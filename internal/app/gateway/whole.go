@@ -2,16 +2,12 @@ package gateway
 
 import (
 	"archive/tar"
-	"archive/zip"
-	"compress/flate"
 	"context"
 	"fmt"
 	"io"
-	"io/fs"
 	"mime"
 	"net/http"
 	"strings"
-	"time"
 	"unicode"
 
 	"lanternpost.org/lanternpost/archive"
@@ -19,12 +15,6 @@ import (
 )
 
 // This file serves a whole revision as one tar or zip file. It holds a folder NAME-REVISION, and beside that NAME-REVISION.receipt.
-
-// A zip file ends with a list of its entries, which is kept until then. maxZipBytes bounds those lists, for all callers together.
-const (
-	maxZipBytes   = 128 << 20
-	zipEntryBytes = 256 // besides its path
-)
 
 func wantsWhole(r *http.Request) bool { return r.URL.RawQuery != "" && r.URL.Query().Has("format") }
 
@@ -47,8 +37,18 @@ func topName(f *archive.Folder) string {
 	return strings.TrimLeft(fmt.Sprintf("%.*s-%v", maxRunes, name, f.Block.Revision), "-.")
 }
 
-// each visits the receipt and then the entries, with their paths in the file, and with what writes a file's bytes.
-func (h whole) each(ctx context.Context, visit func(e archive.Entry, content func(io.Writer) error) error) error {
+// An entryVisitor is given an entry with its path in the file, and with what writes a file's bytes.
+type entryVisitor func(e archive.Entry, content func(io.Writer) error) error
+
+// entries visits all that goes into a file, as often as it is called.
+type entries func(entryVisitor) error
+
+func (h whole) entries(ctx context.Context) entries {
+	return func(visit entryVisitor) error { return h.each(ctx, visit) }
+}
+
+// each visits the receipt and then the folder's entries.
+func (h whole) each(ctx context.Context, visit entryVisitor) error {
 	top := h.folder.Top()
 	if top.Path = h.top; top.Modified.IsZero() {
 		top.Perm, top.Modified = 0o755, h.receipt.Modified
@@ -92,25 +92,24 @@ func (g *gateway) serveWhole(w http.ResponseWriter, r *http.Request, p place) er
 	}
 	h := whole{folder: p.folder, top: topName(p.folder)}
 	h.receipt = archive.Entry{Path: h.top + ".receipt", Kind: archive.File, Perm: 0o644, Size: int64(receiptBytes), Modified: p.folder.Block.Proof.Charter.Anchor.Epoch.Time.Std()}
-	write := h.writeTar
-	if format == "tar" {
-		size, err := h.tarBytes(ctx)
-		if err != nil {
-			return err
-		}
-		w.Header().Set("Content-Length", fmt.Sprint(size)) // nothing else shows that a tar file was cut between two entries
-		w.Header().Set("Content-Type", "application/x-tar")
-	} else {
-		memory, err := h.zipMemory(ctx)
+	each := h.entries(ctx)
+	measure, write, kind := tarBytes, writeTar, "application/x-tar"
+	if format == "zip" {
+		memory, err := zipMemory(each)
 		if err != nil {
 			return err
 		} else if !g.zips.TryAcquire(memory) {
 			return fmt.Errorf("%w: too many zip files are under way; try again, or ask for ?format=tar", client.ErrRefused)
 		}
 		defer g.zips.Release(memory)
-		write = h.writeZip
-		w.Header().Set("Content-Type", "application/zip")
+		measure, write, kind = zipBytes, writeZip, "application/zip"
 	}
+	size, err := measure(each)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Length", fmt.Sprint(size)) // behind a proxy, nothing else shows that the file was cut short
+	w.Header().Set("Content-Type", kind)
 	w.Header()["Cache-Control"] = cacheNever // as for a proof
 	w.Header().Set("Accept-Ranges", "none")
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": h.top + "." + format}))
@@ -119,7 +118,7 @@ func (g *gateway) serveWhole(w http.ResponseWriter, r *http.Request, p place) er
 	}
 	ctx, relax := archive.Hurry(ctx)
 	relax() // a download that is under way is worth waiting for
-	if err := write(ctx, w); err != nil {
+	if err := write(h.entries(ctx), w); err != nil {
 		if r.Context().Err() == nil {
 			g.warn("file cut short", r, err)
 		}
@@ -139,9 +138,9 @@ func tarHeader(e archive.Entry) *tar.Header {
 	return h
 }
 
-func (h whole) tarBytes(ctx context.Context) (size byteCount, _ error) {
+func tarBytes(each entries) (size byteCount, _ error) {
 	const record = 512
-	err := h.each(ctx, func(e archive.Entry, _ func(io.Writer) error) error {
+	err := each(func(e archive.Entry, _ func(io.Writer) error) error {
 		header := tarHeader(e)
 		size += byteCount((header.Size + record - 1) / record * record)
 		return tar.NewWriter(&size).WriteHeader(header)
@@ -149,56 +148,13 @@ func (h whole) tarBytes(ctx context.Context) (size byteCount, _ error) {
 	return size + 2*record, err
 }
 
-func (h whole) writeTar(ctx context.Context, to io.Writer) error {
+func writeTar(each entries, to io.Writer) error {
 	w := tar.NewWriter(to)
-	err := h.each(ctx, func(e archive.Entry, content func(io.Writer) error) error {
+	err := each(func(e archive.Entry, content func(io.Writer) error) error {
 		if err := w.WriteHeader(tarHeader(e)); err != nil || e.Kind != archive.File {
 			return err
 		}
 		return content(w)
-	})
-	if err != nil {
-		return err
-	}
-	return w.Close()
-}
-
-// zipMemory returns what the list of entries will take. It refuses a folder that a zip file cannot hold as it is.
-func (h whole) zipMemory(ctx context.Context) (bytes int64, _ error) {
-	err := h.each(ctx, func(e archive.Entry, _ func(io.Writer) error) error {
-		if bytes += zipEntryBytes + int64(len(e.Path)); bytes > maxZipBytes/2 {
-			return fmt.Errorf("%w: this folder has too many files for a zip file; ask for ?format=tar", client.ErrBadInput)
-		} else if strings.Contains(e.Path, `\`) {
-			return fmt.Errorf("%w: %q has a backslash, which programs take for a slash in a zip file; ask for ?format=tar", client.ErrBadInput, e.Path)
-		}
-		return nil
-	})
-	return bytes, err
-}
-
-// writeZip compresses nothing, or any stranger could take the gateway's processors. Readers that stream a zip file
-// cannot find the end of a stored entry, so each is deflated at the level that only frames it.
-func (h whole) writeZip(ctx context.Context, to io.Writer) error {
-	w := zip.NewWriter(to)
-	framer, _ := flate.NewWriter(nil, flate.NoCompression) // only a bad level could fail
-	w.RegisterCompressor(zip.Deflate, func(out io.Writer) (io.WriteCloser, error) {
-		framer.Reset(out)
-		return framer, nil
-	})
-	err := h.each(ctx, func(e archive.Entry, content func(io.Writer) error) error {
-		header, mode := &zip.FileHeader{Name: e.Path, Method: zip.Deflate, Modified: e.Modified.In(time.UTC)}, e.Perm
-		switch e.Kind {
-		case archive.Dir:
-			header.Name, mode, content = e.Path+"/", mode|fs.ModeDir, func(io.Writer) error { return nil }
-		case archive.Link:
-			mode, content = fs.ModePerm|fs.ModeSymlink, func(w io.Writer) error { _, err := io.WriteString(w, e.Target); return err }
-		}
-		header.SetMode(mode)
-		file, err := w.CreateHeader(header)
-		if err != nil {
-			return err
-		}
-		return content(file)
 	})
 	if err != nil {
 		return err
