@@ -314,7 +314,10 @@ func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *E
 	}
 	defer file.Close()
 	e.Perm, e.Modified = before.Mode().Perm(), before.ModTime()
-	if err := w.add(e, file); err != nil {
+	err = w.add(e, home.Guard(file))
+	if what, found := errors.AsType[home.SecretError](err); found {
+		return fmt.Errorf("%w: %q holds %s, and what is added is public for good; move it away or exclude it", client.ErrBadInput, e.Path, string(what))
+	} else if err != nil {
 		return err
 	}
 	stampable, err := confirmContent(ctx, file, e, mapped)

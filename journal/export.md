@@ -78,3 +78,18 @@ It costs two things. One lost revision holds up its block's later ones until the
 Two writers who race on one block of a running network can cause that too, if the lower revision is saved after an export has listed the higher. `freeze` before the export rules it out.
 
 `TestAnImportedObjectIsAlwaysAsTheOldOneOnceWas` records what S3 shows of 16 keys after each random put, delete, delete of a version and cancel, with versions off, on and suspended, and with `gc`. After every partial import each key must show one of those views, and never an earlier one than before.
+
+## Which revisions are an import's own
+
+Four bytes of a copy's id depend only on its block, and an import took every revision that had them, or the mark of a void order, for its own. So [an old backup's prune erased what a move had brought](bugs/archive-6200.md).
+
+| option | verdict |
+|---|---|
+| Put the old network into the mark | It does not tell two exports of one network apart, and the copies of earlier releases would become strangers. |
+| Trust an unknown copy that lies beneath a known one | `--replace` leaves just that, so the next run would give the order. |
+| **The whole mark must name a revision of the history, or of the journal for the same network** | Chosen. The four bytes now only make an import refuse. |
+
+The price is paid by a standby that is fed from a new folder each time, with no common journal. Once the old network has erased something of a block, that block's later deletes are void there, and its prunes are left out.
+
+An order in force rests on there being no stranger's write beneath it, so an import that may give one reads the log as final. Below level 8 it cannot, and any revision without a condition makes the block count as shared. Its own writes have conditions, and so finish what is under way.
+An import that finds nothing to do needs no `Confirm`: it succeeds in the same way whether a late write has landed or not. An export seals nothing, since anybody may make one, and a write that lands later was not saved when it began.
