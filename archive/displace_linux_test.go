@@ -99,3 +99,17 @@ func TestAMirrorOnExFATFollowsAChangeOfCase(t *testing.T) {
 		change(t, dir, "test -e Photos || exit 0; mv README readme; mv Photos photos; cd photos; rm blurred; mv Harbour harbour; mv Deep deep; echo new > deep/edited")
 	}
 }
+
+// A folder that is bound from the same disk has the same device as the one above it.
+func TestASyncDeletesNothingInAFolderThatIsBoundIntoItsTarget(t *testing.T) {
+	_, _, f, out := staleCopy(t)
+	elsewhere := treeOf(t, "photo")
+	check(t, os.Mkdir(out+"/bound", 0o755))
+	if err := unix.Mount(elsewhere, out+"/bound", "", unix.MS_BIND, ""); err != nil {
+		t.Skipf("this takes root: %v", err)
+	}
+	defer func() { check(t, unix.Unmount(out+"/bound", unix.MNT_DETACH)) }()
+	if err := f.Restore(t.Context(), out, RestoreOptions{Sync: true, Overwrite: true}); !errors.Is(err, errMounted) || textOf(elsewhere+"/photo") != "photo" {
+		t.Errorf("it gives %v", err)
+	}
+}

@@ -98,11 +98,14 @@ func TestAnImportKeepsACancelThatFollowsItsOwnEmptyCopy(t *testing.T) {
 func TestATombstoneThatOnlyRepeatedADeleteIsNoDeleteInForce(t *testing.T) {
 	slow.Test(t)
 	r := startTwoNetworks(t).newRemoval(t)
-	r.writeOld("deed", tombstone)
-	r.amend(proof.Change{ID: proof.WriteID{1}, Deleted: true, HideBelow: proof.Revision{Seq: 1}}, tombstone)
+	r.writeOld("deed")
+	journal, _ := r.importOf(r.history(), nil, client.MoveOptions{})
+	r.writeOld(tombstone)
+	r.prune(r.atOld, newest)
 	history := r.history()
-	journal, _ := r.importOf(history[:1], nil, client.MoveOptions{})
-	_, err := r.importOf(history[2:], journal, client.MoveOptions{})
+	erasure := history[len(history)-1:]
+	r.require(!erasure[0].Proof().Proposal.KeepFrom.IsZero(), "nothing is erased")
+	_, err := r.importOf(erasure, journal, client.MoveOptions{})
 	_, now := r.log(r.atNext)
 	r.require(err == nil && slices.Equal(now, []string{"deed", tombstone}) && r.ordersInForce() == 0, "the import gives %v, and leaves %q with %d orders", err, now, r.ordersInForce())
 }

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestASyncDeletesNothingOnAnotherDisk` in `archive`.
+**Test.** `TestASyncDeletesNothingOnAnotherDisk` and `TestASyncDeletesNothingInAFolderThatIsBoundIntoItsTarget` in `archive`.
