@@ -3,6 +3,7 @@ package quorum
 import (
 	"fmt"
 
+	"lanternpost.org/lanternpost/internal/protocol/common/given"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -26,12 +27,25 @@ func (c *Client) Permit(link rpc.Link, q Write) error {
 	return nil
 }
 
-// adopt returns the change with which to finish a pending proposal. One liar can show a proposal that no honest member
+// adopt returns the change with which to finish a pending proposal. An order counts as its signer's, so one that we would sign
+// for another key, or not as it was given, is made void. Otherwise to revoke its writer would not stop it.
+func (w *write) adopt(p *proof.Proposal) (proof.Change, error) {
+	if p.Change == w.Change {
+		return p.Change, nil
+	}
+	change, err := w.disarm(p)
+	if change != p.Change || p.Writer() != w.Writer.Key() {
+		change = given.PassedOn(change, p.Writer())
+	}
+	return change, err
+}
+
+// disarm returns a pending change as far as we may sign it. One liar can show a proposal that no honest member
 // would vote for, so an order stays in it only if the members would take it from its own writer, and we may give it too.
 // Otherwise a thief could have its erasure signed by the recovery key, or hold up every conditional write to the block.
-func (w *write) adopt(p *proof.Proposal) (proof.Change, error) {
+func (w *write) disarm(p *proof.Proposal) (proof.Change, error) {
 	change := p.Change
-	if !change.IsOrder() || change == w.Change {
+	if !change.IsOrder() {
 		return change, nil
 	}
 	grants := []*proof.Grant{p.Grant}
