@@ -67,6 +67,21 @@ func (n *Network) RequireLevel8(ctx context.Context) error {
 	}
 }
 
+// levelPatience is how long a write that has been outbid waits to learn the level. It can do without.
+const levelPatience = 500 * time.Millisecond
+
+func (n *Network) seemsAtLevel8(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, levelPatience)
+	defer cancel()
+	return n.RequireLevel8(ctx) == nil
+}
+
+// unfinishedFloor returns the id whose floor is the highest revision of a block that this client has signed and then given up on.
+// A liar may have kept that proposal, and can have a later write finish it.
+func unfinishedFloor(block proof.BlockID) proof.BlockID {
+	return proof.BlockID(proof.Digest("lanternpost/unfinished-at", &block))
+}
+
 // sealer returns who is to seal a log, or why that cannot be done.
 func (c *Client) sealer(ctx context.Context) (quorum.Sealer, error) {
 	grant, writes := c.authority()
@@ -84,7 +99,8 @@ func (c *Client) errNoWriter() error {
 // the newest that it has read, which may be a tombstone, or zero if the block has none. Confirm writes nothing, and works at any level.
 //
 // It returns nil if that revision is saved, and no write that has begun can still replace it. It returns ErrConflict if the block has
-// moved on, or may yet, and the caller must then make its write after all. A frozen collection is ErrForbidden, as for a write.
+// moved on, or may yet, as when a member is silent. The caller must then make its write after all.
+// A frozen collection is ErrForbidden, as for a write.
 func (c *Client) Confirm(ctx context.Context, name string, revision proof.Revision) (err error) {
 	defer annotate(&err, "confirm", name)
 	id, floor, err := c.resolve(name)
@@ -95,6 +111,11 @@ func (c *Client) Confirm(ctx context.Context, name string, revision proof.Revisi
 	var writes bool
 	if w.Grant, writes = c.authority(); !writes {
 		return c.errNoWriter()
+	}
+	if signed, err := c.floors.Get(unfinishedFloor(id)); err != nil {
+		return err
+	} else if signed.After(revision) {
+		return fmt.Errorf("%w: an earlier write, of revision %v, was cut short and may yet be finished", ErrConflict, signed)
 	}
 	rand.Read(w.Change.ID[:])
 	call := c.network.newCall(ctx)

@@ -18,8 +18,8 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// PutOptions makes a write conditional. After a retry, any write may appear twice in the block's log,
-// but a conditional one only with nothing between. A condition is refused, and not judged,
+// PutOptions makes a write conditional. A write that a rival has finished may appear twice in a row
+// in the block's log. A condition is refused, and not judged,
 // if the cohort has nothing as new as the client's floor and no gap accounts for that.
 type PutOptions struct {
 	// IfRevision and IfAbsent keep a write from replacing a revision that the writer has not seen. The gain was not measured. They
@@ -170,6 +170,8 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		change.Parent = o.IfRevision
 	}
 	w.Change, w.Patient, w.Bulk = change, call.patient(), o.Bulk
+	w.AtLevel8 = func() bool { return c.network.seemsAtLevel8(ctx) }
+	w.Unfinished = func(signed proof.Revision) { _ = c.floors.Raise(unfinishedFloor(id), signed) } // the write fails either way
 	var disapproval error
 	if o.Approve != nil {
 		w.Approve = func() bool {

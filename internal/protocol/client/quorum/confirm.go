@@ -7,7 +7,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Confirm returns nil if t members have nothing above a revision, and t then acknowledge it. It signs no proposal,
+// Confirm returns nil if no member has anything above a revision, which may be zero, and t then acknowledge it. It signs no proposal,
 // but it does not finish one either: whatever is on top is ErrConflict, and is left to the write that the caller then makes.
 func (c *Client) Confirm(link rpc.Link, q Write, revision proof.Revision) error {
 	q.Change.Conditional, q.IfUnwritten, q.onlyFinishes, q.confirms, q.AcrossGap = true, true, true, &revision, true
@@ -22,8 +22,26 @@ func (w *write) confirm(top item, gap bool) (proof.Verified, error) {
 		return proof.Verified{}, w.withGap(fmt.Errorf("%w: lost terms may have held something newer", ErrConflict), gap)
 	case top.isPending() || top.revision() != *w.confirms:
 		return proof.Verified{}, fmt.Errorf("%w: revision %v has been begun", ErrConflict, top.revision())
+	case !w.unanimous && w.yielded < maxYields:
+		w.yielded++
+		return proof.Verified{}, errUnderWay
+	case !w.unanimous:
+		return proof.Verified{}, fmt.Errorf("%w: some member has not answered, and may have a write that was cut short", ErrConflict)
 	case top.proposal == nil:
 		return proof.Verified{}, nil
 	}
 	return w.finish(top, nil)
+}
+
+// confirmSetbacks makes a confirmation wait about a second and a half in all for a silent member, as a home's reads do.
+const confirmSetbacks = 3
+
+// promisesWanted returns how many promises are worth waiting for. A write with a single vote can still be
+// finished, and a confirmation leaves nothing behind that would prevent it. So that needs every member's.
+func (w *write) promisesWanted() int {
+	if w.confirms == nil {
+		return w.genesis.Threshold
+	}
+	w.setbacks = max(w.setbacks, confirmSetbacks)
+	return len(w.route.Addrs)
 }
