@@ -22,6 +22,14 @@ func (s *steward) keepClock() {
 	}
 }
 
+// clockOffset returns how far this steward's clock is ahead of the running time, or zero if that has yet to begin.
+func (s *steward) clockOffset() record.Offset {
+	if running, ok := s.engine.RunningTime(); ok {
+		return record.Offset(proof.At(s.Now()) - running)
+	}
+	return 0
+}
+
 func (s *steward) showClock() error {
 	running, ok := s.engine.RunningTime()
 	shows := s.Now()
@@ -30,7 +38,7 @@ func (s *steward) showClock() error {
 		s.peerClocks.forget()
 		return nil
 	}
-	if ledger.Query(s.read, func(l *ledger.State) bool { return l.Leaps(due.Offset.From(l.Now())) }) && !s.peersBearOut(proof.At(shows)) {
+	if ledger.Query(s.read, func(l *ledger.State) bool { return l.WouldLeap(due.Offset.From(l.Now())) }) && !s.peersBearOut(proof.At(shows)) {
 		return nil
 	}
 	s.Log.Info("telling the ledger what this steward's clock shows", "time", shows.UTC())

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,7 +129,8 @@ func (s *steward) answerFromLedger(from proof.Key, request wire.Message) (wire.M
 func (s *steward) submit(m *wire.Submit) error {
 	checked, err := m.Tx.Check(s.Genesis)
 	if err == nil {
-		err = ledger.Query(s.read, func(l *ledger.State) error { return l.Check(checked) })
+		clock := s.clockOffset()
+		err = ledger.Query(s.read, func(l *ledger.State) error { return cmp.Or(l.Check(checked), l.PutOff(&m.Tx, clock)) })
 	}
 	if err != nil {
 		return stewardship.Refusal(err)

@@ -28,7 +28,7 @@ const (
 type Guard struct {
 	Retention    Retention
 	Recovery     *proof.Grant // to the recovery key, from the collection's own
-	RecoveryFrom proof.Time   // the ledger's date from which the recovery key works
+	RecoveryFrom proof.Time   // the ledger's date from which the recovery key works; from level 8 it works once the ledger has cleared this
 	Recoveries   uint64       // how many times it has changed the entry
 	Successor    proof.Key    // the owner that it has named, if it has
 	Scopes       []Scope      // of the writers that have a prefix or may prune

@@ -52,6 +52,8 @@ func FirstLevel(g *proof.Genesis) Level {
 // Level returns the level from which the ledger accepts a kind of transaction.
 func (k Kind) Level() Level {
 	switch {
+	case k >= 91:
+		return Level8
 	case k >= KindAmend:
 		return Level7
 	case k >= 62:

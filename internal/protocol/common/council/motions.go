@@ -21,8 +21,12 @@ func agreed[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Messa
 
 // concur is agreed for replies that are alike if they have the same gist, which must not be zero.
 func concur[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Message, ready func(R) bool, gist func(R) proof.Hash) (reply R, err error) {
-	stewards, latest := v.Council(), make(map[proof.Key]proof.Hash)
-	asked := make(map[proof.Key]bool)
+	return concurAmong(link, v.Council(), v.Council().Quorum(), request, ready, gist)
+}
+
+// concurAmong is concur for a request that only some of the stewards may be sent.
+func concurAmong[R wire.Message](link rpc.Link, stewards proof.Council, quorum int, request wire.Message, ready func(R) bool, gist func(R) proof.Hash) (reply R, err error) {
+	latest, asked := make(map[proof.Key]proof.Hash), make(map[proof.Key]bool)
 	for until := link.Now().Add(Timeout); link.Now().Before(until) && link.Err() == nil; {
 		// Stewards who differ are mostly a block apart, so they are asked again.
 		for _, s := range stewards {
@@ -45,13 +49,13 @@ func concur[R wire.Message](link rpc.Link, v *proof.Verifier, request wire.Messa
 			}
 			latest[a.From.ID] = gist(reply)
 			differs := func(s proof.Steward) bool { return latest[s.ID] != latest[a.From.ID] }
-			if len(slices.DeleteFunc(slices.Clone(stewards), differs)) >= stewards.Quorum() {
+			if len(slices.DeleteFunc(slices.Clone(stewards), differs)) >= quorum {
 				return reply, nil
 			}
 		}
 	}
 	var none R
-	return none, fmt.Errorf("%w on which %d of the %d stewards agree", rpc.ErrUnreachable, stewards.Quorum(), len(stewards))
+	return none, fmt.Errorf("%w on which %d of the %d stewards agree", rpc.ErrUnreachable, quorum, len(stewards))
 }
 
 // Motions returns the motions that have some votes, but not yet enough.

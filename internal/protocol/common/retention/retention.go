@@ -78,6 +78,11 @@ type Rules struct {
 	Entry  *record.Collection
 	Timing *proof.Timing
 	Date   proof.Time
+
+	// Leaps are for a client, whose Date is its own clock's. A member's Date has them taken out already.
+	Leaps record.Leaps
+	// PutOff is set for a member below level 8, where the ledger cannot show how long an order has stood. No order is then due.
+	PutOff bool
 }
 
 // Period returns the collection's retention.
@@ -90,8 +95,27 @@ func (r Rules) Void(name string, o Order) bool {
 	return o.Disowned || !writes || o.Stamped != 0 && o.Stamped < r.Entry.GrantedAt(o.Writer) || o.Hides && !scope.Prunes || !scope.Covers(name, &proof.Change{Deleted: true})
 }
 
-// Due returns when an order will have waited long enough, or false if its wait has not begun.
-func (r Rules) Due(o Order) (proof.Time, bool) { return o.Stamped.Add(r.Period()), o.Stamped != 0 }
+// Given returns the latest time at which an order can have been stamped, or the present if it has no stamp yet.
+func (r Rules) Given(o Order) proof.Time {
+	if o.Stamped == 0 {
+		return r.Date
+	}
+	return r.Leaps.Latest(o.Stamped)
+}
+
+// Due returns when an order will have waited long enough, or false if its wait has not begun. An outage of the stewards is no part of a wait.
+func (r Rules) Due(o Order) (proof.Time, bool) {
+	return r.Leaps.Latest(r.Leaps.After(o.Stamped, r.Period())), o.Stamped != 0
+}
+
+// ForClient returns the rules at a time by a client's own clock. The stewards have told of the leaps.
+func ForClient(entry *record.Collection, timing *proof.Timing, now proof.Time, told *wire.Leaps) Rules {
+	if entry.RecoveryFrom != 0 && told.Level >= record.Level8 { // it waits until the ledger says otherwise, whatever this clock shows
+		entry = new(*entry)
+		entry.RecoveryFrom = max(told.Leaps.Latest(entry.RecoveryDue(timing, told.Leaps)), now.Add(timing.Heartbeat))
+	}
+	return Rules{Entry: entry, Timing: timing, Date: now, Leaps: told.Leaps}
+}
 
 // Exempt reports whether a key may erase without an order, and without a wait.
 func (r Rules) Exempt(writer proof.Key) bool {
@@ -102,7 +126,7 @@ func (r Rules) Exempt(writer proof.Key) bool {
 func (r Rules) Erasable(name string, orders []Order) proof.Revision {
 	return Reach(orders, func(o Order) bool {
 		due, dated := r.Due(o)
-		return (r.Period() == 0 || dated && due <= r.Date) && !r.Void(name, o)
+		return (r.Period() == 0 || dated && due <= r.Date && !r.PutOff) && !r.Void(name, o)
 	})
 }
 
@@ -117,6 +141,8 @@ func (r Rules) Check(bid *proof.Bid, change *proof.Change, standing func() ([]Or
 		return fmt.Errorf("%w: this key's grant has no right to prune", wire.ErrForbidden)
 	case change.KeepFrom.IsZero() || r.Exempt(bid.Writer()):
 		return nil
+	case r.PutOff:
+		return fmt.Errorf(`%w: no order is carried out until the stewards have run "lanternpost raise-level 8"`, wire.ErrRetained)
 	}
 	orders, err := standing()
 	if err == nil && change.KeepFrom.After(r.Erasable(bid.Name, orders)) {

@@ -97,6 +97,8 @@ type Agent struct {
 	worth     atomic.Pointer[wire.Worth]
 	enrolment atomic.Pointer[proof.Hash] // as the ledger last had it
 
+	calendars calendars
+
 	level         atomic.Int64 // see Level
 	date          atomic.Int64 // see LedgerDate
 	warnedOfLevel bool         // that a raise is coming which this program does not support
@@ -122,6 +124,7 @@ func New(c Config) *Agent {
 		seats:    make(map[seatID]*seat),
 		busy:     make(map[string]bool),
 	}
+	a.calendars.bySteward = make(map[proof.Key]calendar)
 	a.opened, a.knowsOpened = openedAt(c.Member.Store, a.started)
 	return a
 }
@@ -310,9 +313,7 @@ func (a *Agent) heed(task rpc.Task, b *beat) (settled bool) {
 	a.heedDate(b)
 	for i, lease := range b.leases {
 		from := b.from[i]
-		if a.spent.edition(from.ID) != lease.Spent {
-			a.background(task, "spent/"+from.ID.String(), func(link rpc.Link) { a.followSpent(link, from) })
-		}
+		a.heedEditions(task, from, lease)
 		if a.registry.behind(from.ID, lease.Registry) {
 			a.background(task, "registry/"+from.ID.String(), func(link rpc.Link) { a.followRegistry(link, from) })
 		}

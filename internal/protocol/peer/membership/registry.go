@@ -157,7 +157,7 @@ func (a *Agent) Collection(bid *proof.Bid) (*record.Collection, error) {
 	switch c := a.registry.get(bid.Collection); {
 	case c == nil:
 		return nil, wire.ErrUnregistered
-	case c.Recovers(bid.Writer(), a.LedgerDate()):
+	case a.recovers(c, bid.Writer()):
 		return c, nil
 	case !c.Allows(bid.Writer()):
 		return nil, fmt.Errorf("%w: %s is not a writer of this collection", wire.ErrForbidden, bid.Writer().Short())

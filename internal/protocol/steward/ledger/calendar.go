@@ -61,6 +61,7 @@ func (s *State) when(t proof.Time) proof.Time {
 // followWall moves the date toward the wall time, after some running time has elapsed.
 // A date that is ahead runs at half speed until the two meet.
 func (s *State) followWall(elapsed proof.Time) {
+	defer s.noteLeap(s.calendar.date)
 	switch cal := &s.calendar; {
 	case s.history.epochs == 0: // nothing has been dated yet
 		cal.date = cal.wall
@@ -74,6 +75,7 @@ func (s *State) followWall(elapsed proof.Time) {
 // showClock records one steward's clock.
 func (s *State) showClock(seat int, b *record.Clock) {
 	cal := &s.calendar
+	s.noteLag()
 	cal.shown[seat] = b.Offset
 	shown := slices.Sorted(slices.Values(cal.shown[:len(s.Council())]))
 	cal.wall = shown[len(shown)/2]
@@ -92,8 +94,8 @@ func (cal *calendar) reseat() {
 	}
 }
 
-// Leaps reports whether a clock that shows t is further ahead of the ledger than the date would follow at once.
-func (s *State) Leaps(t proof.Time) bool { return leap(s.timing).From(max(s.Date(), s.wall())) < t }
+// WouldLeap reports whether a clock that shows t is further ahead of the ledger than the date would follow at once.
+func (s *State) WouldLeap(t proof.Time) bool { return leap(s.timing).From(max(s.Date(), s.wall())) < t }
 
 // ClockTolerance is how far a steward's clock may be from what the ledger has on record before it says so.
 // A date is only ever compared with a charter's life, which is far longer.

@@ -43,13 +43,13 @@ func (s *State) guard(sender proof.Key, b *record.Amend, register change) (chang
 	}
 	switch r := b.Recovery; {
 	case r != nil && g.Recovery != nil && r.Writer == g.Recovery.Writer:
-	case g.Recovery != nil && g.RecoveryFrom <= s.Date():
+	case g.Recovery != nil && g.RecoveryFrom <= s.recoveryDate():
 		return nil, fmt.Errorf("%w: the collection has a recovery key, which no key can change", ErrSender)
 	case r == nil:
 		g.Recovery, g.RecoveryFrom = nil, 0
 	case r.From != nil || r.Right != proof.MayGrant || r.Writer == b.Collection || !r.IsFrom(s.genesis.Network, b.Collection):
 		return nil, fmt.Errorf("%w: the recovery key lacks the collection's grant", ErrEvidence)
-	case old.Version == 0:
+	case old.Version == 0, s.Level() >= record.Level8 && g.Retention.Under(s.timing) == 0:
 		g.Recovery = r
 	default: // or a thief would add one, and erase everything with it
 		g.Recovery, g.RecoveryFrom = r, s.Date().Add(g.Retention.Under(s.timing))
@@ -76,7 +76,7 @@ func (s *State) dateGrants(old, next *record.Collection) (dates []proof.Time) {
 func (s *State) recover(sender proof.Key, b *record.Recover) (change, error) {
 	entry := s.entryOf(b.Collection)
 	switch {
-	case !entry.Recovers(sender, s.Date()):
+	case !entry.Recovers(sender, s.recoveryDate()):
 		return nil, fmt.Errorf("%w: %s is not the collection's recovery key, or not yet", ErrSender, sender.Short())
 	case b.Previous != entry.Recoveries:
 		return nil, ErrStale
@@ -94,12 +94,49 @@ func (s *State) recover(sender proof.Key, b *record.Recover) (change, error) {
 	return func() { s.amend(entry) }, nil
 }
 
+// recoveryDate returns the date up to which recovery keys work. From level 8 the ledger clears a key's date when it has waited.
+func (s *State) recoveryDate() proof.Time {
+	if s.Level() >= record.Level8 {
+		return 0
+	}
+	return s.Date()
+}
+
+// matureRecoveryKeys lets the added keys work that have waited for the retention in running time.
+func (s *State) matureRecoveryKeys() {
+	if s.Level() < record.Level8 || s.council.retiring() {
+		return
+	}
+	var ripe []record.Collection
+	for _, cl := range s.registry.byVersion {
+		if cl.RecoveryFrom != 0 && s.recoveryDue(cl) <= s.Date() {
+			ripe = append(ripe, cl.Collection)
+		}
+	}
+	for _, entry := range ripe {
+		entry.RecoveryFrom = 0
+		s.amend(entry)
+	}
+}
+
+// recoveryDue returns the date from which a collection's added key works, unless the date leaps first.
+// One that worked below level 8 goes on working, or the owner's key could withdraw it again.
+func (s *State) recoveryDue(cl *Collection) proof.Time {
+	if s.Level() < record.Level8 || cl.RecoveryFrom <= s.leaps.began {
+		return cl.RecoveryFrom
+	}
+	return cl.RecoveryDue(s.timing, s.leaps.past)
+}
+
 // nextRecovery returns the running time at which the next recovery key that waits will begin to work.
 // Transactions are checked by the date of the last block, so an idle ledger needs a block then.
 func (s *State) nextRecovery() (at proof.Time, ok bool) {
 	for _, cl := range s.registry.byVersion {
-		if left := cl.RecoveryFrom - s.Date(); cl.RecoveryFrom != 0 && left > 0 && (!ok || s.clock.now+left < at) {
-			at, ok = s.clock.now+left, true
+		if cl.RecoveryFrom <= s.recoveryDate() {
+			continue
+		}
+		if due := s.clock.now + max(s.recoveryDue(cl)-s.Date(), 0); !ok || due < at {
+			at, ok = due, true
 		}
 	}
 	return at, ok

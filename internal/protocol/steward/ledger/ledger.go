@@ -49,6 +49,7 @@ type State struct {
 	levels   record.Levels
 	clock    clock
 	calendar calendar
+	leaps    leapLog
 	history  history
 	council  council
 	beacon   beacon
@@ -124,6 +125,7 @@ func (s *State) Begin(now proof.Time) {
 	s.followWall(elapsed)
 	s.lapseConfirmations(elapsed)
 	s.rise()
+	s.matureRecoveryKeys()
 }
 
 // Check reports whether Apply would accept tx now.

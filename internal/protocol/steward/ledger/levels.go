@@ -112,5 +112,8 @@ func (s *State) rise() {
 	case record.Level7:
 		s.reweigh()
 		s.invitations.clock = s.calendar.wall
+	case record.Level8:
+		s.leaps.past, s.leaps.began = s.unmeasuredLeap(), s.Date()
+		s.indexLeaps()
 	}
 }

@@ -179,6 +179,9 @@ func (im *image) codeTail(c *codec.Coder) {
 	if im.Level() >= record.Level7 {
 		im.codeLevel7(c)
 	}
+	if im.Level() >= record.Level8 {
+		im.leaps.Code(c)
+	}
 }
 
 // codeLevel5 codes the state that level 5 has added, which is zero when a network is raised to it.
@@ -210,6 +213,9 @@ func (im *image) codeLevel7(c *codec.Coder) {
 // index rebuilds what a snapshot leaves out.
 func (im *image) index() error {
 	im.history.kept, im.editor = im.kept, directory.NewEditor(&im.directory)
+	if im.Level() >= record.Level8 {
+		im.indexLeaps()
+	}
 	for _, id := range im.banned {
 		im.memory.banned[id] = struct{}{}
 	}

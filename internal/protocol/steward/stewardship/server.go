@@ -89,6 +89,8 @@ func (s *Server) Answer(from proof.Key, request wire.Message) (wire.Message, err
 		return reply, nil
 	case *wire.ListSpent:
 		return s.Spent(), nil
+	case *wire.AskLeaps:
+		return ledger.Query(s.Read, func(l *ledger.State) *wire.Leaps { return &wire.Leaps{Level: l.Level(), Leaps: l.Leaps()} }), nil
 	}
 	return nil, fmt.Errorf("%w: this is a steward", wire.ErrUnsupported)
 }
@@ -110,6 +112,7 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 		reply.Epoch, reply.Directory, reply.Registry = status.Epoch, table.Edition().Term, status.Registry
 		reply.Level, reply.NextLevel = l.Level(), l.Levels().Next
 		reply.Date = l.Date().Add(proof.Duration(now.Sub(s.LastBlock())))
+		reply.Spent ^= l.LeapsEdition()
 		peer, known := l.Peer(from)
 		if !known || m.Runs.TooOldFor(l.Level()) {
 			return
@@ -148,7 +151,7 @@ func Refusal(err error) error {
 	switch {
 	case err == nil, errors.Is(err, wire.ErrBusy):
 		return err
-	case errors.Is(err, ledger.ErrRetiring):
+	case errors.Is(err, ledger.ErrRetiring), errors.Is(err, ledger.ErrDateBehind):
 		reason = wire.ErrBusy
 	case errors.Is(err, ledger.ErrStale):
 		reason = wire.ErrMissing
