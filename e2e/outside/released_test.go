@@ -221,6 +221,7 @@ func TestAReleasedNetworkStartsWithItsCommandLinesAndIsRaisedByAVote(t *testing.
 
 func TestANetworkOfLevel5IsRaisedToLevel6(t *testing.T) { isRaised(t, "fb212bf2", 5) }
 func TestANetworkOfLevel6IsRaisedToLevel7(t *testing.T) { isRaised(t, "7748687b", 6) }
+func TestANetworkOfLevel7IsRaisedToLevel8(t *testing.T) { isRaised(t, "73da3cd6", 7) }
 
 func isRaised(t *testing.T, release string, level int) {
 	slow.EvenIfShort(t)

@@ -11,9 +11,9 @@ mkdir files proofs unstamped answers
 export HOME=$work
 unset LANTERNPOST_HOME
 
-"$program" up --dir network --peers 8 --listen 127.0.0.1:0 >/dev/null &
+"$program" up --dir network --peers 10 --listen 127.0.0.1:0 >/dev/null &
 up=$!
-trap 'kill $up 2>/dev/null; wait; rm -rf "$work"' EXIT
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 until [ -f network/network.json ]; do kill -0 $up; sleep 0.2; done
 
 as() { "$program" "${@:2}" --home "$1" --genesis network/genesis.json; }
@@ -60,6 +60,16 @@ while kill -0 "$peer" 2>/dev/null; do sleep 0.2; done
 sleep 10
 write $owner letter 500
 
+# Two peers die for long enough to lose their seats to stand-ins, so that the ledger's blocks have more than a quiet network's.
+kill -9 $(jq '.nodes[-3:-1][].pid' network/network.json)
+sleep 75
+write $owner letter 700
+for node in -3 -2; do
+	mapfile -t argv < <(jq -r ".nodes[$node].argv[]" network/network.json)
+	"${argv[@]}" 2>/dev/null &
+done
+sleep 20
+
 write $owner diary 100
 write $owner diary 100
 write $owner diary 100
@@ -85,10 +95,10 @@ for proof in proofs/*; do
 	as $owner verify "$proof" --json >"answers/verify-${proof#proofs/}"
 done
 
-# The stewards and half of the peers lose their power, and the other peers are stopped in good order.
+# The stewards and four of the peers lose their power, and the other peers are stopped in good order.
 kill -9 $(jq '.nodes[:8][].pid' network/network.json)
 jq '[.nodes[].argv[1:]]' network/network.json | sed "s|$work/||g" >commands.json
-kill $up
+kill $(jobs -p)
 wait
 rm -r network/logs network/network.json
 tar --sort=name --owner=0 --group=0 --numeric-owner -cf - * | xz -9e >"$archive"
