@@ -16,7 +16,7 @@ func (p *Peer) mayWrite(bid *proof.Bid, change *proof.Change) error {
 	if err != nil {
 		return err
 	}
-	rules := retention.Rules{Entry: c, Timing: &p.config.Verifier.Genesis().Timing, Date: p.Agent.LedgerDate()}
+	rules := p.Agent.Rules(c)
 	err = rules.Check(bid, change, func() ([]retention.Order, error) { return p.standing(bid.Block(), change.KeepFrom) })
 	if err != nil || change == nil || c.QuotaBytes == 0 {
 		return err
