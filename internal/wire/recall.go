@@ -8,12 +8,12 @@ import (
 )
 
 func init() {
-	define[Recall](44, Read, 3*small)
+	define[Recall](44, Read, 4*small)
 	define[Recalled](45, Read, oneProof)
 }
 
 // MaxRecalled is the most attempts that one Recall names.
-const MaxRecalled = 16
+const MaxRecalled = 64
 
 // Recall comes from a write without a condition, before it signs its change again. It asks whether an earlier attempt
 // has been proven, as it was or in a rival's hands. The reply is Recalled or NotOpen. It is sent from level 8.

@@ -87,6 +87,8 @@ func TestALargeWriteThatIsOutbidDoesNotWaitForASilentMember(t *testing.T) {
 				return &wire.Outbid{Proposal: &rival.Proposal}, hop
 			}
 			return &wire.Vote{Signature: cohort.VotingKeys[seat].Sign(proof.VoteDigest(r.Proposal.Hash()))}, hop
+		case *wire.Recall:
+			return &wire.Recalled{Standing: wire.Standing{Term: cohort.Charter.Term, Open: true}, Superseded: true}, hop
 		case *wire.Publish:
 			return ack(cohort, to, request), hop
 		}
@@ -94,7 +96,7 @@ func TestALargeWriteThatIsOutbidDoesNotWaitForASilentMember(t *testing.T) {
 	})
 	change := proof.Change{Size: proof.MaxBlockBytes}
 	_, err := client.Write(link, quorum.Write{Collection: rival.Proposal.Collection, Name: "atlas", Writer: net.Owner, Change: change, Bytes: make([]byte, change.Size)})
-	if took := link.Now().Sub(net.Now.Std()); err != nil || took > 4*hop+max(2*hop, 30*time.Millisecond) {
+	if took := link.Now().Sub(net.Now.Std()); err != nil || took > 5*hop+max(2*hop, 30*time.Millisecond) {
 		t.Errorf("after %v of simulated time: %v", took, err)
 	}
 }

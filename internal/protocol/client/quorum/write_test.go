@@ -137,6 +137,10 @@ func TestAWriteHearsTheNewMembersOfARouteThatItDidNotFindItself(t *testing.T) {
 			return &wire.Vote{Signature: next.VotingKeys[seat].Sign(proof.VoteDigest(r.Proposal.Hash()))}, hop
 		case *wire.Certify:
 			return new(wire.Done), hop
+		case *wire.Reserve:
+			return new(wire.Promise), hop
+		case *wire.Recall:
+			return &wire.Recalled{Standing: standing}, hop
 		}
 		return ack(next, to, request), hop
 	})
