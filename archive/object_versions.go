@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/base32"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
+	"lanternpost.org/lanternpost/internal/protocol/client/reclaim"
+	"lanternpost.org/lanternpost/internal/protocol/common/given"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -53,7 +56,8 @@ type ObjectVersion struct {
 	First, Last  proof.Revision
 	Deleted      bool // it is still in the log, and a cancel brings it back
 
-	final bool // but not if it is a marker that was removed, which would delete the object again
+	final bool               // but not if it is a marker that was removed, which would delete the object again
+	by    []reclaim.Deletion // all that have deleted it since it was last written, even if they have been cancelled
 }
 
 // ObjectVersions returns the versions in an object's log, newest first. Heads has that of each revision, or nil for one that is no object.
@@ -64,8 +68,13 @@ func ObjectVersions(log []*client.Block, heads []*ObjectHead) []*ObjectVersion {
 	var null *ObjectVersion
 	byID, seen := make(map[VersionID]*ObjectVersion), make(map[proof.Hash]bool)
 	for i, b := range slices.Backward(log) {
-		if b.Deleted || b.Proof.Proposal.Cancels {
+		if p := &b.Proof.Proposal; b.Deleted || p.Cancels {
+			// The tombstone for an object's last versions cannot name them. Unlike that of "delete", it has a condition or an order to prune.
+			removes := b.Deleted && !p.Cancels && (p.Conditional || p.HideBelow.Term > 0)
 			for _, v := range versions {
+				if v.final = v.final || v.Marker && removes && !v.Deleted; b.Deleted && (!v.Deleted || given.Drops(&p.Change)) {
+					v.by = append(v.by, reclaim.Deletion{Revision: b.Revision})
+				}
 				v.Deleted = b.Deleted || v.final
 			}
 		}
@@ -81,16 +90,18 @@ func ObjectVersions(log []*client.Block, heads []*ObjectHead) []*ObjectVersion {
 		isNew := !seen[contentOf(b)] // a repeat, as by gc or a cancel, deletes nothing anew
 		if h.Null {
 			if null != nil {
-				null.Null, null.Deleted = false, null.Deleted || isNew
+				if null.Null, null.Deleted = false, null.Deleted || isNew; isNew {
+					null.by = append(null.by, reclaim.Deletion{Revision: b.Revision, Replaces: true})
+				}
 			}
 			null, v.Null = v, true
 		}
 		for _, id := range h.Removes {
 			if removed := byID[id]; removed != nil && isNew {
-				removed.Deleted, removed.final = true, removed.Marker
+				removed.Deleted, removed.final, removed.by = true, removed.Marker, append(removed.by, reclaim.Deletion{Revision: b.Revision})
 			}
 		}
-		seen[contentOf(b)], v.Last, v.Deleted, v.final = true, b.Revision, false, false
+		seen[contentOf(b)], v.Last, v.Deleted, v.final, v.by = true, b.Revision, false, false, nil
 
 		// The newest revision is always the current version. That keeps its place if all that came after it are deleted.
 		for at := len(versions) - 1; versions[at] != v; at-- {
@@ -104,21 +115,21 @@ func ObjectVersions(log []*client.Block, heads []*ObjectHead) []*ObjectVersion {
 	return versions
 }
 
-// Revival is that of a [client.Reviver]. An object gets back all its deleted versions, of which the newest is then current.
-func (l *layout) Revival(name string) (r client.Revival, err error) {
-	if !IsObjectBlock(name) {
-		return r, nil
-	}
+var _ client.Objects = (*layout)(nil)
+
+func (*layout) HasVersions(name string) bool { return IsObjectBlock(name) }
+
+func (l *layout) Versions(name string) (r reclaim.Versions, err error) {
 	const tries = 3
 	for range tries { // a sweep may erase a revision between the listing and the read
-		if r, err = l.revival(name); !errors.Is(err, client.ErrAbsent) {
+		if r, err = l.versions(name); !errors.Is(err, client.ErrAbsent) {
 			return r, err
 		}
 	}
 	return r, fmt.Errorf("%w: %v", client.ErrRefused, err)
 }
 
-func (l *layout) revival(name string) (r client.Revival, err error) {
+func (l *layout) versions(name string) (r reclaim.Versions, err error) {
 	a := l.archive
 	var log []*client.Block
 	err = a.persist(l.ctx, func() (err error) {
@@ -150,11 +161,25 @@ func (l *layout) revival(name string) (r client.Revival, err error) {
 	if err = reads.finish(err); err != nil || heads[0] == nil && !log[0].Deleted {
 		return r, err
 	}
-	r.Newest = log[0].Revision
-	for _, v := range slices.Backward(ObjectVersions(log, heads)) {
+	r = reclaim.Versions{Newest: log[0].Revision, MostDeleted: MaxRemovals, Deleting: deleting}
+	for _, v := range ObjectVersions(log, heads) {
+		if !v.Deleted {
+			v.by = nil
+		}
 		if !v.final {
-			r.Content, r.Any = v.Last, r.Any || v.Deleted
+			r.List = append(r.List, reclaim.Version{ID: v.ID, Content: v.Last, DeletedBy: v.by})
 		}
 	}
 	return r, nil
+}
+
+// deleting returns an object's block as it is, but that it deletes some other versions.
+func deleting(content []byte, versions []reclaim.Version) ([]byte, error) {
+	o, err := ParseObject(content)
+	o.Removes = nil
+	for _, v := range versions {
+		o.Removes = append(o.Removes, v.ID)
+	}
+	rand.Read(o.Removal[:])
+	return o.Encode(), err
 }

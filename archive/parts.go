@@ -73,6 +73,25 @@ func (a *Archive) withParts(ctx context.Context, entries []string) (names []stri
 	return sortedSet(names), nil
 }
 
+func (*layout) IsScaffold(name string) bool {
+	return (strings.HasPrefix(name, shelf.Uploads) || strings.HasPrefix(name, shelf.Parts)) && shelf.Stem(name) != name
+}
+
+func (l *layout) Scaffolds(name string) (starts []string, err error) {
+	var entries []string
+	err = l.archive.persist(l.ctx, func() (err error) {
+		entries, err = l.archive.enrolled(l.ctx, rosterOf(l.Space(name)))
+		return err
+	})
+	for _, entry := range entries {
+		if rest, ok := strings.CutPrefix(entry, partsPrefix); ok {
+			_, upload, _ := strings.Cut(rest, "/")
+			starts = append(starts, shelf.Name(l.archive.blocks.Collection(), shelf.Uploads+upload), shelf.Parts+path.Base(upload)+"/")
+		}
+	}
+	return starts, err
+}
+
 // nameIfSaved returns the name of the block that has a stem, or nothing if that is confirmed to be absent or deleted.
 // As for a roster, a gap that has been written off does not count here.
 func (a *Archive) nameIfSaved(ctx context.Context, stem string) (string, error) {

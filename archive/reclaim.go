@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -77,13 +78,25 @@ func (l *layout) Begun() ([]string, error) {
 	return slices.Clone(c.names), err
 }
 
-func (l *layout) Enrolled(space string) (names []string, err error) {
-	roster := rosterPrefix + strings.TrimSuffix(strings.TrimPrefix(space, chunkPrefix), "/")
+var _ client.OldSpaces = (*layout)(nil)
+
+func (*layout) OldSpace(name string, after proof.Revision) string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "lanternpost/space\x00%d.%d\x00%s", after.Term, after.Seq, name))
+	return Space(hash[:]).prefix()
+}
+
+func (*layout) IsShared(space string) bool { return space == Space{}.prefix() }
+
+func rosterOf(space string) string {
 	if space == "" {
-		roster = manifest.CommonRoster
+		return manifest.CommonRoster
 	}
+	return rosterPrefix + strings.TrimSuffix(strings.TrimPrefix(space, chunkPrefix), "/")
+}
+
+func (l *layout) Enrolled(space string) (names []string, err error) {
 	err = l.archive.persist(l.ctx, func() error {
-		if names, err = l.archive.enrolled(l.ctx, roster); err == nil {
+		if names, err = l.archive.enrolled(l.ctx, rosterOf(space)); err == nil {
 			names, err = l.archive.withParts(l.ctx, names)
 		}
 		return err

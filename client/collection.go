@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/common/council"
@@ -83,11 +84,25 @@ type Writer struct {
 // Grant is [Network.Grant] for the client's collection, with limits. They take the place of any that the writer had.
 // A change of limits is a revocation too, and returns only once the members' leases have ended: see [Network.Revoke].
 // So does a call that repeats a key's limits, since the one that set them may have been cut short.
+// If that wait fails, the limits are in force, and the grant is returned with the error.
+//
+// The key's void orders stay void. That takes a listing of the collection, and is ErrRefused while that is in doubt.
+// Where the collection has S3 objects, use the Grant of package archive, or versions that were deleted may come back.
 func (c *Client) Grant(ctx context.Context, w Writer) (*proof.Grant, error) {
+	return c.GrantWith(ctx, nil, w)
+}
+
+// GrantWith is Grant for a collection that has a layout.
+func (c *Client) GrantWith(ctx context.Context, layout Layout, w Writer) (*proof.Grant, error) {
 	if w.Prefix != "" && (len(w.Prefix) > record.MaxScopeBytes || proof.CheckName(w.Prefix) != nil) {
 		return nil, fmt.Errorf("%w: a grant's prefix is at most %d bytes of UTF-8, without control characters", ErrBadInput, record.MaxScopeBytes)
 	}
 	wanted := record.Scope{Writer: w.Key, Prefix: w.Prefix, Prunes: w.Prunes}
+	if grant, ok := c.authority(); ok && grant.Allows(proof.MayGrant) && !c.narrows(ctx, wanted) {
+		if err := c.disown(ctx, layout, w.Key, false); err != nil {
+			return nil, fmt.Errorf("grant: %w", err)
+		}
+	}
 	var first uint64 // the version of the first entry seen
 	var replaces bool
 	changed, err := c.amend(ctx, func(known *record.Collection, b *record.Amend) (bool, error) {
@@ -126,10 +141,17 @@ func (c *Client) Grant(ctx context.Context, w Writer) (*proof.Grant, error) {
 	} else if changed {
 		err = c.network.awaitPeers(ctx, &proof.Bid{Collection: c.collection, Name: w.Prefix, Grant: grant}, true)
 	}
+	return grant, err
+}
+
+// narrows reports whether a scope is known to give its key no right that it lacks. To take rights away must not wait for a listing.
+func (c *Client) narrows(ctx context.Context, to record.Scope) bool {
+	rules, err := c.rules(ctx)
 	if err != nil {
-		return nil, err
+		return false
 	}
-	return grant, nil
+	has, writes := rules.Entry.ScopeOf(to.Writer, rules.Date)
+	return writes && strings.HasPrefix(to.Prefix, has.Prefix) && (has.Prunes || !to.Prunes)
 }
 
 // ownBid returns a bid of the client's own key, with no name.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/common/retention"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -118,10 +119,12 @@ func (c *Client) rivalOrder(ctx context.Context, name string, keepFrom proof.Rev
 		}
 	}
 	switch {
-	case order == nil:
+	case order == nil || retention.IsDisowned(order.Proof.Proposal.ID):
 		return nil, conflict
 	case kept != keepFrom:
 		return nil, fmt.Errorf("%w; the order in revision %v has dropped the revisions before %v", conflict, order.Revision, kept)
+	case c.Confirm(ctx, name, log[0].Revision) != nil: // a cancel may be under way
+		return nil, conflict
 	}
 	return order, nil
 }

@@ -58,10 +58,30 @@ func (c *Client) OwnersGrant(owner proof.Key) *proof.Grant { return c.delegate(o
 
 // ReplaceOwner makes another key the collection's owner, whose id stays the same. It is for a client from [Client.WithRecoveryKey].
 // The former owner and every writer are revoked, and their orders become void. What they have written stays, and its proofs stay valid.
-// It waits for the peers as [Network.Revoke] does.
+// It waits for the peers as [Network.Revoke] does. If that fails, the key is the owner all the same, and the call can be repeated.
+//
+// The new owner may have been a writer, so it first lists the collection as [Client.Grant] does.
 func (c *Client) ReplaceOwner(ctx context.Context, owner proof.Key) error {
+	return c.ReplaceOwnerWith(ctx, owner, ReplaceOptions{})
+}
+
+// ReplaceOptions adjust [Client.ReplaceOwnerWith].
+type ReplaceOptions struct {
+	Layout Layout // the collection's, if it has one
+	// KeyIsNew says that the key has just been made, and so has given no order. That saves the listing, which a cohort that is down
+	// would hold up. It is off because only whoever has made the key can know.
+	KeyIsNew bool
+}
+
+// ReplaceOwnerWith is ReplaceOwner with options.
+func (c *Client) ReplaceOwnerWith(ctx context.Context, owner proof.Key, o ReplaceOptions) error {
 	if owner == c.collection || owner == (proof.Key{}) {
 		return fmt.Errorf("%w: the new owner needs a new key", ErrBadInput)
+	}
+	if !o.KeyIsNew {
+		if err := c.disown(ctx, o.Layout, owner, true); err != nil {
+			return fmt.Errorf("%w; a key that has just been made, in a new home, needs no such check", err)
+		}
 	}
 	var former *proof.Bid // unknown if an earlier call was cut short after the ledger had the change
 	_, err := c.recover(ctx, record.Recover{Owner: owner}, func(known *record.Collection) bool {

@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/home"
+	"lanternpost.org/lanternpost/internal/wire/shelf"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -194,6 +198,9 @@ func (cmd *deleteCommand) Run(whole context.Context, g *globals) error {
 		if err := g.resolve(ctx, c, &cmd.Name); err != nil {
 			return err
 		}
+		if err := g.refusePart(ctx, c, cmd.Name); err != nil {
+			return err
+		}
 		b, err := c.Delete(ctx, cmd.Name, client.PutOptions{IfRevision: cmd.IfRevision.Revision})
 		if err != nil {
 			return err
@@ -208,6 +215,39 @@ func (cmd *deleteCommand) Run(whole context.Context, g *globals) error {
 		defer g.tendOrWarn(whole, c, cmd.Name)
 		return cmd.delivered(g.print(resultOf(b), "deleted at revision %v", b.Revision), b.Doubts())
 	})
+}
+
+// refusePart is for a name that has nothing of its own to delete, and that reads as a part of a folder or as a bucket. That would stay public.
+func (g *globals) refusePart(ctx context.Context, c *client.Client, name string) error {
+	if !strings.Contains(name, "/") || shelf.Stem(name) != name {
+		return nil
+	}
+	isAbsent := func(name string) bool {
+		_, err := c.AllowCaveats().Get(ctx, name, client.GetOptions{NoBytes: true})
+		return errors.Is(err, client.ErrAbsent)
+	}
+	if !isAbsent(name) {
+		return nil
+	}
+	if bucket, ok := strings.CutPrefix(strings.TrimRight(name, "/"), shelf.Objects); ok && !strings.Contains(bucket, "/") && !isAbsent(shelf.Name(c.Collection(), shelf.Buckets+bucket)) {
+		return badInput("%q is a bucket, and nothing was deleted; delete its objects as %sBUCKET/KEY, or through the S3 gateway", name, shelf.Objects)
+	}
+	var parents []string
+	for i, r := range name {
+		if r == '/' && i > 0 && !isAbsent(name[:i]) {
+			parents = append(parents, name[:i])
+		}
+	}
+	if len(parents) == 0 {
+		return nil
+	}
+	folders, err := archive.New(c, g.timeout()).AddedAmong(ctx, parents)
+	if err != nil {
+		return fmt.Errorf("could not find out whether %q is a part of a folder: %w", name, err)
+	} else if len(folders) > 0 {
+		return badInput(`no block is named %q, and nothing was deleted; to take a file out of the folder %q, add that again without it and prune the older revisions, or else delete the whole folder by that name`, name, folders[len(folders)-1])
+	}
+	return nil
 }
 
 type pruneCommand struct {
@@ -228,7 +268,7 @@ func (cmd *pruneCommand) Run(whole context.Context, g *globals) error {
 		if err := g.resolve(ctx, c, &cmd.Name); err != nil {
 			return err
 		}
-		history, err := c.Log(ctx, cmd.Name)
+		history, err := c.LogWith(ctx, cmd.Name, client.LogOptions{Final: !cmd.DryRun && c.Network().RequireLevel8(ctx) == nil})
 		if err != nil {
 			return err
 		}
@@ -252,7 +292,12 @@ func (cmd *pruneCommand) Run(whole context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
-		defer g.tendOrWarn(whole, c, cmd.Name)
+		var left error
+		if b.Erases() {
+			left = g.eraseChunks(whole, c, cmd.Name)
+		} else {
+			defer g.tendOrWarn(whole, c, cmd.Name)
+		}
 		warnOfDoubts(b)
 		pruned := len(history) - kept
 		b.Gap = b.Gap || history[0].ListGap
@@ -264,8 +309,8 @@ func (cmd *pruneCommand) Run(whole context.Context, g *globals) error {
 			revisionResult
 			Pruned int  `json:"pruned"`
 			Erased bool `json:"erased"`
-		}{resultOf(b), pruned, b.Erases()}, "pruned %d revisions, by the order in revision %v%s", pruned, b.Revision, fate)
-		return cmd.delivered(err, b.Doubts())
+		}{resultOf(b), pruned, b.Erases() && left == nil}, "pruned %d revisions, by the order in revision %v%s", pruned, b.Revision, fate)
+		return cmd.delivered(cmp.Or(err, left), b.Doubts())
 	})
 }
 

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"regexp"
 	"strings"
 	"time"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/pasted"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -58,24 +61,24 @@ type grantCommand struct {
 	Writer proof.Key `arg:"" help:"What \"lanternpost key\" shows in the writer's home. A collection has at most 64 writers besides its owner."`
 	// Prefix and Prune gain no speed. Prefix is off because only the owner knows how its names are divided, and Prune
 	// because few writers need to free space. See journal/retention.md.
-	Prefix string `placeholder:"P" help:"Only for the blocks and folders whose names begin with this."`
-	Prune  bool   `help:"Also let it prune, cancel orders and run gc."`
+	Prefix notEmpty `placeholder:"P" help:"Only for the blocks and folders whose names begin with this."`
+	Prune  bool     `help:"Also let it prune, cancel orders and run gc."`
 }
 
 func (cmd *grantCommand) Run(ctx context.Context, g *globals) error {
 	return g.call(ctx, func(ctx context.Context, c *client.Client) error {
-		grant, err := c.Grant(ctx, client.Writer{Key: cmd.Writer, Prefix: cmd.Prefix, Prunes: cmd.Prune})
-		if err != nil {
+		grant, err := archive.New(c, g.timeout()).Grant(ctx, client.Writer{Key: cmd.Writer, Prefix: string(cmd.Prefix), Prunes: cmd.Prune})
+		if grant == nil {
 			return err
 		}
 		text := fmt.Sprintf("%s%v-%s", grantPrefix, c.Collection(), home.GrantText(grant))
 		warn(`the writer passes this to "lanternpost accept"`)
-		return g.print(map[string]string{"grant": text}, "%s", text)
+		return cmp.Or(g.print(map[string]string{"grant": text}, "%s", text), err)
 	})
 }
 
 type acceptCommand struct {
-	Grant string `arg:"" help:"From \"lanternpost grant\"."`
+	Grant string `arg:"" help:"From \"lanternpost grant\", or a file that has it."`
 }
 
 func (cmd *acceptCommand) Run(g *globals) error {
@@ -87,11 +90,15 @@ func (cmd *acceptCommand) Run(g *globals) error {
 	if err != nil {
 		return err
 	}
+	text, err := grantIn(cmd.Grant)
+	if err != nil {
+		return err
+	}
 	var collection proof.Key
-	id, signature, _ := strings.Cut(strings.TrimPrefix(pasted.Word(cmd.Grant), grantPrefix), "-")
+	id, signature, _ := strings.Cut(strings.TrimPrefix(text, grantPrefix), "-")
 	grant, err := home.ParseGrant(writer.Key(), signature)
 	if collection.UnmarshalText([]byte(id)) != nil || err != nil {
-		return badInput("not a whole grant in the format %s", grantPrefix)
+		return badInput("that is neither a whole grant in the format %s, nor a file that has one", grantPrefix)
 	}
 	if !grant.IsFrom(genesis.Network, collection) {
 		return badInput("the grant is damaged, or is for another key or network")
@@ -103,6 +110,24 @@ func (cmd *acceptCommand) Run(g *globals) error {
 		return err
 	}
 	return g.print(map[string]proof.Key{"collection": collection}, "this home may now write with --collection %v", collection)
+}
+
+// maxGrantFileBytes has room for a grant with what a mail puts around it.
+const maxGrantFileBytes = 64 << 10
+
+var grantPattern = regexp.MustCompile(grantPrefix + `[\w-]+`)
+
+// grantIn returns the grant that an argument is, or that the file of that name has.
+func grantIn(typed string) (string, error) {
+	if _, err := os.Stat(typed); err != nil {
+		return pasted.Word(typed), nil
+	}
+	file, err := readAtMost(typed, maxGrantFileBytes)
+	text := pasted.File(file)
+	if word := pasted.Word(string(text)); grantPattern.FindString(word) == word { // even if it has been wrapped
+		return word, err
+	}
+	return string(grantPattern.Find(text)), err
 }
 
 type revokeCommand struct {

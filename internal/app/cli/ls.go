@@ -12,9 +12,9 @@ import (
 )
 
 type lsCommand struct {
-	Name   string `arg:"" optional:"" help:"A folder whose files to list, or FOLDER/PATH for a part of it."`
-	Blocks bool   `help:"List every block by name, with its revision and size. A folder counts as one block, its manifest."`
-	Prefix string `placeholder:"P" help:"With --blocks, only names that begin with this. Those under .lanternpost/ are left out unless it begins with that."`
+	Name   string   `arg:"" optional:"" help:"A folder whose files to list, or FOLDER/PATH for a part of it."`
+	Blocks bool     `help:"List every block by name, with its revision and size. A folder counts as one block, its manifest."`
+	Prefix notEmpty `placeholder:"P" help:"With --blocks, only names that begin with this. Those under .lanternpost/ are left out unless it begins with that."`
 	versionFlag
 	caveatFlag
 }

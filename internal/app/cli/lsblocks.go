@@ -38,7 +38,7 @@ func (cmd *lsCommand) listBlocks(ctx context.Context, g *globals, c archive.List
 		separator = ","
 		_ = json.NewEncoder(out).Encode(last) // the next flush reports a failure to write
 	}
-	ofList, err := archive.EachListed(ctx, c, g.timeout(), cmd.Prefix, func(e client.Entry, sofar client.Caveat) error {
+	ofList, err := archive.EachListed(ctx, c, g.timeout(), string(cmd.Prefix), func(e client.Entry, sofar client.Caveat) error {
 		caveat, mayLack = caveat.And(e.Doubts()), mayLack.And(sofar)
 		subject := fmt.Sprintf("revision %v of %q", e.Revision, e.Name)
 		if e.Deleted {

@@ -37,12 +37,22 @@ func (p *pastTime) UnmarshalText(text []byte) error {
 	return fmt.Errorf(`bad time %q: want a date such as "2030-01-31" or "2030-01-31 14:00", or how long ago, such as 3d or 12h`, typed)
 }
 
+// A notEmpty is an argument that limits a command. An empty one, as from a shell variable that is not set, would lift the limit.
+type notEmpty string
+
+func (n *notEmpty) UnmarshalText(text []byte) error {
+	if *n = notEmpty(text); *n == "" {
+		return errors.New("it is empty, and would stand for every name; leave it out if you mean that")
+	}
+	return nil
+}
+
 // choiceFlags pick some orders. They gain no speed. They are off so that no order is overlooked. Give them to tell a thief's
 // orders from routine ones. See journal/retention.md.
 type choiceFlags struct {
 	By     *proof.Key `placeholder:"KEY" help:"Only the orders of this key."`
 	Since  pastTime   `placeholder:"TIME" help:"Only those given since this date or time, or for so long, such as 3d."`
-	Prefix string     `placeholder:"P" help:"Only those on names that begin with this."`
+	Prefix notEmpty   `placeholder:"P" help:"Only those on names that begin with this."`
 	Ignore []string   `placeholder:"P" sep:"none" help:"Not those on names that begin with this, such as a backup program's locks. May be repeated."`
 }
 
@@ -56,9 +66,14 @@ func (f *choiceFlags) orders(ctx context.Context, a *archive.Archive) ([]client.
 		return nil, badInput("--ignore is empty, and would leave out every order")
 	}
 	orders, err := a.Orders(ctx)
+	for i, o := range orders {
+		if f.By != nil && [4]byte(f.By[:]) == o.Giver {
+			orders[i].Writer = *f.By
+		}
+	}
 	return slices.DeleteFunc(orders, func(o client.Order) bool {
 		under := func(prefix string) bool { return shelf.HasPrefix(o.Name, prefix) }
-		return !f.choice().Has(o) || !under(f.Prefix) || slices.ContainsFunc(f.Ignore, under)
+		return !f.choice().Has(o) || !under(string(f.Prefix)) || slices.ContainsFunc(f.Ignore, under)
 	}), err
 }
 
@@ -79,11 +94,11 @@ type orderResult struct {
 	KeepFrom proof.Revision `json:"keep_from,omitzero"`
 	Chunks   int            `json:"chunks,omitempty"`
 	Needed   bool           `json:"needed,omitempty"`
-	Spare    bool           `json:"spare,omitempty"`
+	Versions int            `json:"versions,omitempty"`
 	Bytes    int64          `json:"bytes"`
 	Writer   proof.Key      `json:"writer"`
 	Void     bool           `json:"void,omitempty"`
-	Due      time.Time      `json:"due"`
+	Due      time.Time      `json:"due,omitzero"`
 	Given    time.Time      `json:"given"`
 
 	summed int // how many orders it stands for, if several
@@ -96,8 +111,8 @@ func (o orderResult) String() string {
 		what = fmt.Sprintf("%d orders", o.summed)
 	case o.Needed:
 		what = fmt.Sprintf("%d chunks that are STILL NEEDED", o.Chunks)
-	case o.Spare:
-		what = fmt.Sprintf("spare copies of %d chunks", o.Chunks)
+	case o.Versions > 0:
+		what = fmt.Sprintf("delete of %d versions", o.Versions)
 	case o.Chunks > 0:
 		what = fmt.Sprintf("%d chunks", o.Chunks)
 	case !o.KeepFrom.IsZero():
@@ -105,6 +120,8 @@ func (o orderResult) String() string {
 	}
 	if o.Void {
 		when = "void"
+	} else if o.Due.IsZero() {
+		when = "erases nothing"
 	}
 	return fmt.Sprintf("%s\t%s\t%v\tby %s\tgiven %s\t%s", printable(o.Name), what, size(o.Bytes), o.Writer.Short(), moment(o.Given), when)
 }
@@ -135,7 +152,7 @@ func sumUp(orders []orderResult) (lines []orderResult) {
 			places[group], lines = len(lines), append(lines, group)
 		}
 		sum := &lines[places[group]]
-		if sum.summed == 0 || o.Due.Before(sum.Due) {
+		if sum.Due.IsZero() || !o.Due.IsZero() && o.Due.Before(sum.Due) {
 			sum.Due = o.Due
 		}
 		if sum.summed, sum.Bytes = sum.summed+1, sum.Bytes+o.Bytes; o.Given.After(sum.Given) {
@@ -175,7 +192,10 @@ func (cmd *ordersCommand) Run(ctx context.Context, g *globals) error {
 func (cmd *ordersCommand) print(g *globals, orders []client.Order) error {
 	results := make([]orderResult, len(orders))
 	for i, o := range orders {
-		results[i] = orderResult{o.Name, o.Revision, o.KeepFrom, o.Chunks, o.Needed, o.Spare, o.Bytes, o.Writer, o.Void, jsonTime(o.Due.Std()), jsonTime(o.Stamped.Std()), 0}
+		results[i] = orderResult{o.Name, o.Revision, o.KeepFrom, o.Chunks, o.Needed, o.Versions, o.Bytes, o.Writer, o.Void, time.Time{}, jsonTime(o.Stamped.Std()), 0}
+		if o.Due != 0 {
+			results[i].Due = jsonTime(o.Due.Std())
+		}
 	}
 	shown := results
 	if !cmd.All {
@@ -189,7 +209,7 @@ func (cmd *ordersCommand) print(g *globals, orders []client.Order) error {
 }
 
 type cancelCommand struct {
-	Name string `arg:"" optional:"" help:"The block or folder. Without one, give --by, --since or --prefix."`
+	Name notEmpty `arg:"" optional:"" help:"The block or folder. Without one, give --by, --since or --prefix."`
 	choiceFlags
 	recoveryFlag
 }
@@ -203,13 +223,19 @@ func (cmd *cancelCommand) Run(ctx context.Context, g *globals) error {
 		if cmd.Name == "" {
 			return cmd.cancelPicked(ctx, g, c)
 		}
-		name := cmd.Name
+		name := string(cmd.Name)
 		if err := g.resolve(ctx, c, &name); err != nil {
 			return err
 		}
-		n, err := archive.New(c, g.timeout()).CancelSome(ctx, name, cmd.choice())
+		var n int
+		var err error
+		if a := archive.New(c, g.timeout()); cmd.choice() == (client.Choice{}) {
+			n, err = a.Cancel(ctx, name)
+		} else {
+			n, err = a.CancelSome(ctx, name, cmd.choice())
+		}
 		if n > 0 || err == nil {
-			err = errors.Join(err, g.tend(ctx, c, name))
+			err = errors.Join(err, afterCancelling(n, g.tend(ctx, c, name)))
 		}
 		if err != nil {
 			return err
@@ -253,6 +279,14 @@ func (cmd *cancelCommand) cancelPicked(ctx context.Context, g *globals, c *clien
 		}
 	}
 	return errors.Join(g.print(map[string]int{"cancelled": cancelled}, "cancelled %d orders", cancelled), cmp.Or(failure, err))
+}
+
+// afterCancelling keeps a failure that follows a cancel from having an exit code which says that nothing was written.
+func afterCancelling(orders int, err error) error {
+	if orders == 0 || err == nil {
+		return err
+	}
+	return fmt.Errorf(`the orders are cancelled, but some chunks may stay hidden until "lanternpost gc": %v`, err)
 }
 
 // namesOf returns the names that some of a sorted list's orders are on, each once.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -224,6 +225,11 @@ func (g *globals) thenShow(ctx context.Context, change func(context.Context, *cl
 type replaceOwnerCommand struct{ recoveryFlag }
 
 func (cmd *replaceOwnerCommand) Run(ctx context.Context, g *globals) error {
+	var keyIsNew bool
+	if genesis, err := g.genesis(); err == nil { // or to connect fails too
+		dir, err := g.homeDir(genesis)
+		keyIsNew = err == nil && !home.HasKey(dir)
+	}
 	return cmd.insist(ctx, g, g.thenShow(ctx, func(ctx context.Context, c *client.Client) error {
 		dir, _, err := g.openHome()
 		if err != nil {
@@ -242,17 +248,24 @@ func (cmd *replaceOwnerCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
-		if _, grant, _ := home.Collection(dir); grant != nil {
+		again := before.Owner == owner.Key()
+		if _, grant, _ := home.Collection(dir); grant != nil && !again {
 			return badInput("this home's key has taken a collection over already, and the new owner needs a new key; give --home with a new folder, and --genesis")
 		}
-		if err := c.ReplaceOwner(ctx, owner.Key()); err != nil {
-			return err
+		failure := archive.New(c, g.timeout()).ReplaceOwner(ctx, owner.Key(), keyIsNew)
+		if failure != nil { // but the ledger may have the change, and then no other home can write
+			if now, err := c.Registration(context.WithoutCancel(ctx)); err != nil || now.Owner != owner.Key() {
+				return failure
+			}
+			failure = fmt.Errorf("this home is now the owner, and can make room if that is lacking; then run this again: %w", failure)
 		}
 		if err := home.SetGrant(dir, c.Collection(), c.OwnersGrant(owner.Key())); err != nil {
 			return err
 		}
-		warn(`the former owner and %d writers are revoked, and their orders are void; "lanternpost cancel --by %v --since TIME" brings back what that key has deleted or hidden since it was stolen`, len(before.Writers), before.Owner)
-		return home.SetCollection(dir, c.Collection())
+		if !again {
+			warn(`the former owner and %d writers are revoked, and their orders are void; "lanternpost cancel --by %v --since TIME" brings back what that key has deleted or hidden since it was stolen`, len(before.Writers), before.Owner)
+		}
+		return cmp.Or(home.SetCollection(dir, c.Collection()), failure)
 	}))
 }
 

@@ -38,7 +38,7 @@ func (cmd *gcCommand) Run(ctx context.Context, g *globals) error {
 		a, until, freed := cmd.archive(c, g), time.Now().Add(gcPatience), int64(0)
 		for {
 			r, err := a.Reclaim(ctx, "")
-			if freed += r.FreedBytes; err != nil || r.Next.IsZero() || r.Next.After(until) || time.Now().After(until) {
+			if freed += r.FreedBytes; err != nil || r.Next.IsZero() || r.Next.After(until) || errors.Is(errors.Join(r.Kept...), client.ErrBelowLevel8) || time.Now().After(until) {
 				r.FreedBytes = freed
 				return g.printReclaimed(r, err)
 			}
@@ -64,6 +64,9 @@ func (cmd *eraseCommand) Run(ctx context.Context, g *globals) error {
 		a := cmd.archive(c, g)
 		name, err := a.BlockName(ctx, cmd.Name)
 		if err != nil {
+			return err
+		}
+		if err := g.refusePart(ctx, c, name); err != nil {
 			return err
 		}
 		r, err := a.Reclaim(ctx, name)
@@ -100,7 +103,9 @@ func errOfKept(r client.Reclaimed) error {
 		warn("%v", why)
 	}
 	advice := "it is safe to try again"
-	if errors.Is(errors.Join(r.Kept...), client.ErrListingOnly) {
+	if errors.Is(errors.Join(r.Kept...), client.ErrBelowLevel8) {
+		advice = `"lanternpost erase" still works for what must not wait`
+	} else if errors.Is(errors.Join(r.Kept...), client.ErrListingOnly) {
 		advice = `if you have never copied those folders with "get" and "put", give --trust-listing`
 	}
 	return fmt.Errorf("%w: in %d cases something was left as it is; %s", client.ErrRefused, len(r.Kept), advice)
@@ -108,6 +113,18 @@ func errOfKept(r client.Reclaimed) error {
 
 // tend sees to the chunks of a folder or an object after its orders have changed.
 func (g *globals) tend(ctx context.Context, c *client.Client, name string) error {
+	return g.sweepChunks(ctx, c, name, (*archive.Archive).Tend)
+}
+
+// eraseChunks follows a prune that has erased a name's revisions at once.
+func (g *globals) eraseChunks(ctx context.Context, c *client.Client, name string) error {
+	if err := g.sweepChunks(ctx, c, name, (*archive.Archive).Reclaim); err != nil {
+		return fmt.Errorf(`%w: the revisions are erased, but some of their files' bytes may be left, so run "lanternpost erase" for that name: %v`, client.ErrRefused, err)
+	}
+	return nil
+}
+
+func (g *globals) sweepChunks(ctx context.Context, c *client.Client, name string, sweep func(*archive.Archive, context.Context, string) (client.Reclaimed, error)) error {
 	a := archive.New(c, g.timeout())
 	if !archive.IsObjectBlock(name) {
 		if added, err := a.Added(ctx, name); err != nil {
@@ -116,7 +133,7 @@ func (g *globals) tend(ctx context.Context, c *client.Client, name string) error
 			return nil
 		}
 	}
-	r, err := a.Tend(ctx, name)
+	r, err := sweep(a, ctx, name)
 	return errors.Join(err, errOfKept(r))
 }
 

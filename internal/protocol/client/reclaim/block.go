@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/common/retention"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
@@ -23,11 +24,13 @@ type block struct {
 	pending   revision          // a write above those that was never finished, if one has been found
 	orders    []retention.Order // that stand, and have yet to be carried out
 	tags      []tag             // of those
+	asks      []ask             // the same orders as users gave them
+	deeds     []deed            // of its revisions, unless it is a chunk
 	keepFrom  proof.Revision    // all before it has been erased
 	ordered   proof.Revision    // all before it is to be, by orders that are not void
 	erasable  proof.Revision    // and all before this can be now
 	gap       proof.Gap
-	written   proof.Time // last, by its writer's clock
+	uniform   bool // all its revisions have the same content, or none
 }
 
 type revision struct {
@@ -35,6 +38,8 @@ type revision struct {
 	parent  proof.Revision
 	size    int
 	deleted bool
+	doubted bool       // it is unanchored or forked
+	written proof.Time // by its writer's clock
 }
 
 func (s *Sweep) read(name string) *block {
@@ -44,18 +49,27 @@ func (s *Sweep) read(name string) *block {
 	if log, b.gap, b.err = s.Collection.Log(name); b.err != nil || len(log) == 0 {
 		return b
 	}
-	ids := make(map[proof.Revision]proof.WriteID)
-	for _, v := range log {
+	ids, contents := make(map[proof.Revision]proof.WriteID), make(map[proof.Hash]bool)
+	for i, v := range log {
 		p := &v.Proof().Proposal
-		b.revisions = append(b.revisions, revision{p.Revision, p.Parent, int(p.Size), p.Deleted})
-		b.keepFrom, ids[p.Revision] = later(b.keepFrom, p.KeepFrom), p.ID
+		forked := i > 0 && log[i-1].Revision() == p.Revision || i+1 < len(log) && log[i+1].Revision() == p.Revision
+		written := v.Proof().Charter.Anchor.Epoch.Time + proof.Time(p.Revision.Seq/uint64(time.Millisecond/time.Microsecond))
+		b.revisions = append(b.revisions, revision{p.Revision, p.Parent, int(p.Size), p.Deleted, forked || v.Verdict() == proof.Unanchored, written})
+		if b.keepFrom, ids[p.Revision] = later(b.keepFrom, p.KeepFrom), p.ID; !p.Deleted {
+			contents[p.Content] = true
+		}
 	}
-	b.written = log[0].Proof().Charter.Anchor.Epoch.Time + proof.Time(log[0].Revision().Seq/uint64(time.Millisecond/time.Microsecond))
-	b.orders = slices.DeleteFunc(retention.Standing(log), func(o retention.Order) bool {
+	b.uniform = len(contents) <= 1
+	isSpent := func(o retention.Order) bool {
 		// Every writer can delete the archive's own blocks, and none means to have them erased.
 		unmeant := !o.Hides && b.id == "" && strings.HasPrefix(name, record.ReservedPrefix)
 		return unmeant || !o.Below.After(later(b.keepFrom, fence))
-	})
+	}
+	if b.id == "" {
+		b.asks, b.deeds = s.trace(b, log)
+		b.asks = slices.DeleteFunc(b.asks, func(a ask) bool { return isSpent(a.Order) })
+	}
+	b.orders = inForce(b, slices.DeleteFunc(retention.Standing(log), isSpent))
 	for _, o := range b.orders {
 		if s.Rules.Void(name, o) {
 			continue
@@ -89,6 +103,12 @@ func (b *block) newest() revision {
 	return b.revisions[0]
 }
 
+// placeOf returns where a revision is in the log, or would be.
+func (b *block) placeOf(r proof.Revision) int {
+	i, _ := slices.BinarySearchFunc(b.revisions, r, func(at revision, r proof.Revision) int { return r.Compare(at.Revision) })
+	return i
+}
+
 // weightBelow returns what the revisions before one count against a quota.
 func (b *block) weightBelow(limit proof.Revision) (bytes int64) {
 	for _, r := range b.revisions {
@@ -104,6 +124,11 @@ func (r revision) weight() int64 { return int64(r.size) + wire.RecordBytes }
 // hasContentFrom reports whether any revision from one on is not a tombstone.
 func (b *block) hasContentFrom(first proof.Revision) bool {
 	return slices.ContainsFunc(b.revisions, func(r revision) bool { return !r.deleted && !first.After(r.Revision) })
+}
+
+// hasContent is hasContentFrom for the revisions before some limit.
+func (b *block) hasContent(first, limit proof.Revision) bool {
+	return slices.ContainsFunc(b.revisions, func(r revision) bool { return !r.deleted && !first.After(r.Revision) && limit.After(r.Revision) })
 }
 
 // hasOnlyTombstones reports whether the block's orders are sure to hide nothing that was saved.
@@ -135,8 +160,22 @@ func (b *block) doubtFrom(first proof.Revision) error {
 
 // repeat saves an order with the content of the newest revision, on condition of that, and reports whether it has.
 func (s *Sweep) repeat(b *block, order proof.Change) bool {
-	newest := b.newest()
-	order.Parent, order.Deleted = newest.Revision, order.Deleted || newest.deleted
-	b.err = s.Collection.Write(b.name, order, newest.Revision)
+	b.err = s.copy(b, order, b.newest(), nil)
 	return b.err == nil
+}
+
+var errInDoubt = errors.New("is unanchored or forked, and would pass for sound if it were saved again, so write the block again first")
+
+// copy makes every write of a sweep's that says again what some revision has said. Edit, if it is set, changes the content.
+//
+// A copy has a new proof, so it must not be of a revision whose own is in doubt. A chunk is checked by its hash, and needs none.
+func (s *Sweep) copy(b *block, change proof.Change, from revision, edit func([]byte) ([]byte, error)) error {
+	if from.doubted && b.id == "" {
+		return fmt.Errorf("%w: revision %v %w", quorum.ErrRefused, from.Revision, errInDoubt)
+	}
+	change.Parent, change.Deleted = b.newest().Revision, change.Deleted || from.deleted
+	if edit != nil {
+		return s.Rewrite(b.name, change, from.Revision, edit)
+	}
+	return s.Collection.Write(b.name, change, from.Revision)
 }

@@ -110,12 +110,13 @@ func (m *marks) use(space string, b *block) {
 	}
 }
 
-// followTags adds the users that only the chunks' own orders tell of.
-func (m *marks) followTags(chunks []*block) {
+// followChunks adds the users that no manifest tells of any more: those that the chunks' own orders name, and those whose spaces an earlier release chose.
+func (s *Sweep) followChunks(chunks []*block, m *marks) {
 	tagged := make(map[tag]*block)
 	for _, b := range m.blocks {
 		tagged[tagOf(b.name)] = b
 	}
+	unused := make(map[string]bool)
 	for _, c := range chunks {
 		for _, t := range c.tags {
 			if b := tagged[t]; b != nil {
@@ -123,6 +124,26 @@ func (m *marks) followTags(chunks []*block) {
 			}
 		}
 	}
+	for _, c := range chunks {
+		if len(m.users[c.space]) == 0 {
+			unused[c.space] = true
+		}
+	}
+	for i := 0; i < len(m.blocks) && len(unused) > 0; i++ {
+		b := m.blocks[i]
+		for _, after := range append([]revision{{}}, b.revisions...) {
+			if space := s.oldSpace(b.name, after.Revision); unused[space] {
+				m.use(space, b)
+			}
+		}
+	}
+}
+
+func (s *Sweep) oldSpace(name string, after proof.Revision) string {
+	if old, ok := s.Layout.(OldSpaces); ok {
+		return old.OldSpace(name, after)
+	}
+	return ""
 }
 
 // atMost reports whether a chunk is sure to be needed no more than so much. One in a space that no block is known to use never is.

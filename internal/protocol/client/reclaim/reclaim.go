@@ -65,6 +65,14 @@ type Layout interface {
 	Walker() func(name string, revision proof.Revision, size int, visit func(id string)) (space string, err error)
 }
 
+// OldSpaces is for a [Layout] in which earlier releases have placed chunks otherwise.
+type OldSpaces interface {
+	// OldSpace returns the space that those gave to a name, whose newest revision was then after.
+	OldSpace(name string, after proof.Revision) string
+	// IsShared reports whether a space is that of no one name, so that its chunks are never freed.
+	IsShared(space string) bool
+}
+
 // A Result is what a sweep has done, and left.
 type Result struct {
 	FreedBytes   int64      // as a quota counts them

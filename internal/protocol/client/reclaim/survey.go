@@ -6,6 +6,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
 )
 
 // unlisted stands for a block of which only its log can tell.
@@ -63,7 +64,8 @@ func (s *Sweep) isAtRest(c wire.Named, m *marks) bool {
 //
 // It first marks from the blocks that have orders, or whose own spaces have chunks. Only if those leave a chunk unneeded
 // does it look for copies of manifests among the rest. It then reads them all after the chunks, so that one which is being added is seldom taken for garbage.
-func (s *Sweep) survey() (chunks []*block, m *marks, _ error) {
+// It also reads the blocks with older content for which histories is true, if that is set.
+func (s *Sweep) survey(histories func(name string) bool) (chunks []*block, m *marks, _ error) {
 	unread, others, partial, err := s.list()
 	if err != nil {
 		return nil, nil, err
@@ -81,7 +83,9 @@ func (s *Sweep) survey() (chunks []*block, m *marks, _ error) {
 		_, space := s.Layout.Chunk(c.Name)
 		filled[space] = true
 	}
-	roots, others := partition(others, func(b wire.Named) bool { return b.Past.Orders || b.Name == s.Only || filled[s.Layout.Space(b.Name)] })
+	roots, others := partition(others, func(b wire.Named) bool {
+		return b.Past.Orders || b.Name == s.Only || filled[s.Layout.Space(b.Name)] || histories != nil && b.Past.Content && histories(b.Name)
+	})
 	markAndRead := func() {
 		var restless []wire.Named
 		m = s.mark(namesOf(roots), partial, len(filled) > 0)
@@ -97,7 +101,7 @@ func (s *Sweep) survey() (chunks []*block, m *marks, _ error) {
 			c.pending = p
 		}
 	}
-	m.followTags(chunks)
+	s.followChunks(chunks, m)
 	return chunks, m, nil
 }
 
@@ -124,7 +128,7 @@ func (s *Sweep) mayUse(chunks []*block, blocks []wire.Named) (some []wire.Named)
 	walk, may := s.Layout.Walker(), make([]bool, len(blocks))
 	s.Collection.Each(len(blocks), func(i int) {
 		b := blocks[i]
-		if may[i] = b.Past.Content || spaces[s.Layout.Space(b.Name)] || tags[tagOf(b.Name)]; !may[i] && !b.Deleted && !strings.HasPrefix(b.Name, record.ReservedPrefix) {
+		if may[i] = b.Past.Content || spaces[s.Layout.Space(b.Name)] || tags[tagOf(b.Name)] || spaces[s.oldSpace(b.Name, proof.Revision{})]; !may[i] && !b.Deleted && !strings.HasPrefix(b.Name, record.ReservedPrefix) {
 			space, err := walk(b.Name, b.Revision, int(b.Size), func(string) {})
 			may[i] = space != "" || err != nil
 		}

@@ -1,10 +1,11 @@
 package reclaim
 
 import (
-	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"lanternpost.org/lanternpost/internal/protocol/common/retention"
@@ -21,15 +22,27 @@ type Sweep struct {
 	Scope      record.Scope // of the key that writes
 	SawGap     func() bool  // if it is set, it reports whether any listing of the Collection has had a gap
 	Only       string       // if it is set, the one block that is changed, with its chunks
-	Revival    Revival      // for Cancel
+	PutOff     error        // if it is set, why nothing may be erased yet
 
-	result Result
-	freed  atomic.Int64
+	// These are for Cancel, Disown and Orders. Rewrite is [Collection.Write] with changed content, and is needed if the Layout has [Objects].
+	Writer  proof.Key
+	Keys    []proof.Key // that may have given an order which another key has signed
+	Rewrite func(name string, change proof.Change, from proof.Revision, edit func([]byte) ([]byte, error)) error
+	Judged  proof.Revision // Cancel sets it to the newest that it has found
+
+	scaffolds []string           // of Only
+	doubted   map[[2]string]bool // by name and reason
+	lagging   bool               // members have refused an erasure that will be due for them in a moment
+	result    Result
+	freed     atomic.Int64
 }
 
 // Run carries out the orders that are due, orders the chunks deleted that are no longer needed, and brings back those that are.
 func (s *Sweep) Run() (Result, error) {
-	chunks, m, err := s.survey()
+	chunks, m, err := s.survey(nil)
+	if err == nil && s.isAtOnce() && s.hasVersions(s.Only) {
+		s.scaffolds, err = s.Layout.(Objects).Scaffolds(s.Only)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -37,19 +50,26 @@ func (s *Sweep) Run() (Result, error) {
 		return !s.mayOrder(c) || s.Only != "" && !slices.ContainsFunc(m.users[c.space], s.wants)
 	})
 	condemned := s.tend(chunks, m)
+	if s.PutOff != nil {
+		if slices.ContainsFunc(slices.Concat(m.blocks, chunks), func(b *block) bool { return s.wants(b) && b.erasable.After(b.keepFrom) && m.needs[b.id] < kept }) {
+			s.doubt("", fmt.Errorf("what is due has not been erased: %w", s.PutOff))
+		}
+		s.report(m, false)
+		return s.finish(chunks, m, false), nil
+	}
 	doomed := s.unlessGap(s.doomed(chunks, m))
 	enrolled := s.readRosters(doomed)
 	s.admit(enrolled, m)
 	fenced := s.eraseAndFence(chunks, doomed, m)
-	if s.report(m); len(doomed)+len(condemned) > 0 {
+	if s.report(m, true); len(doomed)+len(condemned) > 0 {
 		_, others, partial, err := s.list()
 		if err != nil {
-			return s.finish(chunks), err
+			return s.finish(chunks, m, false), err
 		} else if len(doomed) == 0 { // an erasure rests on every log, and takes nobody's word for what is in one
 			others = s.mayUse(chunks, others)
 		}
 		m = s.mark(enrolled.with(namesOf(others)), partial, true)
-		m.followTags(chunks)
+		s.followChunks(chunks, m)
 		s.admit(enrolled, m)
 		sure := s.accountedFor(enrolled, m)
 		s.each(condemned, func(c *block) { // a writer may have come to need it meanwhile
@@ -67,7 +87,7 @@ func (s *Sweep) Run() (Result, error) {
 	if m.partial != nil {
 		s.result.Kept = append(s.result.Kept, Doubt{Why: m.partial})
 	}
-	return s.finish(chunks), nil
+	return s.finish(chunks, m, true), nil
 }
 
 // Tend does for the chunks of Only what Run does, short of erasing those that it no longer needs. So it need read no other block.
@@ -85,8 +105,8 @@ func (s *Sweep) Tend() (Result, error) {
 	}
 	chunks = slices.DeleteFunc(chunks, func(c *block) bool { return c.id == "" || !s.mayOrder(c) })
 	s.tend(chunks, m)
-	s.report(m)
-	return s.finish(chunks), nil
+	s.report(m, false)
+	return s.finish(chunks, m, false), nil
 }
 
 func (s *Sweep) each(blocks []*block, f func(*block)) {
@@ -97,7 +117,9 @@ func (s *Sweep) each(blocks []*block, f func(*block)) {
 	})
 }
 
-func (s *Sweep) wants(b *block) bool { return s.Only == "" || s.Only == b.name }
+func (s *Sweep) wants(b *block) bool {
+	return s.Only == "" || s.Only == b.name || slices.ContainsFunc(s.scaffolds, func(start string) bool { return strings.HasPrefix(b.name, start) })
+}
 
 func (s *Sweep) mayOrder(b *block) bool {
 	return s.Scope.Prunes && s.Scope.Covers(b.name, &proof.Change{Cancels: true})
@@ -106,13 +128,18 @@ func (s *Sweep) mayOrder(b *block) bool {
 // graceShare is the part of the retention for which an upload may pause before it counts as abandoned: a day in thirty. Safety owes nothing to it.
 const graceShare = 30
 
+// isRecent reports whether a chunk may be part of an upload that is under way.
+func (s *Sweep) isRecent(c *block) bool {
+	grace, newest := s.Rules.Period()/graceShare, c.newest()
+	return !newest.deleted && s.Rules.Date < newest.written.Add(grace) && newest.written < s.Rules.Date.Add(grace)
+}
+
 // tend brings back the chunks that are needed, and orders deleted those that are not. It returns the latter.
 func (s *Sweep) tend(chunks []*block, m *marks) (condemned []*block) {
-	grace, busy := s.Rules.Period()/graceShare, make(map[string]proof.Time)
+	busy := make(map[string]proof.Time)
 	for _, c := range chunks {
-		until := c.written.Add(grace)
-		if m.needs[c.id] == unnamed && !c.newest().deleted && s.Rules.Date < until && c.written < s.Rules.Date.Add(grace) {
-			busy[c.space] = max(busy[c.space], until)
+		if m.needs[c.id] == unnamed && s.isRecent(c) {
+			busy[c.space] = max(busy[c.space], c.newest().written.Add(s.Rules.Period()/graceShare))
 		}
 	}
 	var needed []*block
@@ -129,9 +156,8 @@ func (s *Sweep) tend(chunks []*block, m *marks) (condemned []*block) {
 	}
 	s.each(needed, func(c *block) { s.rescue(c, m) })
 	s.each(condemned, func(c *block) {
-		order := proof.Change{Deleted: true, HideBelow: c.newest().Next()}
-		*(*tag)(order.ID[len(tag{}):]) = tagOf(m.users[c.space][0].name)
-		if c.pending.IsZero() {
+		order := m.orderOn(c)
+		if order.Deleted = true; c.pending.IsZero() {
 			s.repeat(c, order)
 		} else {
 			order.Parent, order.HideBelow = c.pending.Revision, c.pending.Next()
@@ -148,32 +174,50 @@ func (s *Sweep) tend(chunks []*block, m *marks) (condemned []*block) {
 	return condemned
 }
 
-// rescue sees to it that no order hides a chunk that is needed. A chunk is read faster from its newest
-// revision, so one that is needed now is written again if there is room, and its order then takes only the older copy.
-func (s *Sweep) rescue(c *block, m *marks) {
+// orderOn returns an order against all that a chunk has so far.
+func (m *marks) orderOn(c *block) proof.Change {
+	order := proof.Change{HideBelow: c.newest().Next()}
+	if users := m.users[c.space]; len(users) > 0 {
+		*(*tag)(order.ID[len(tag{}):]) = tagOf(users[0].name)
+	}
+	return order
+}
+
+// isWhole reports whether a chunk's newest revision has all that its older ones have, or else the right bytes.
+func (s *Sweep) isWhole(c *block) bool {
 	newest := c.newest()
-	if c.err != nil || len(c.orders) == 0 && !newest.deleted {
-		return
-	} else if c.hasOnlyTombstones() { // its order is all that leads to an unfinished write, so it stands until the chunk can go
-		c.ordered = proof.Revision{}
+	if newest.deleted || c.uniform && c.hasContent(fence, newest.Revision) {
+		return !newest.deleted
+	}
+	holds, _ := s.Layout.Holds(c.name, newest.Revision)
+	return holds
+}
+
+// rescue sees to it that no order hides a chunk that is needed. A chunk is read faster from its newest revision, so one that is needed
+// now is written again if there is room. The older copy stays under an order, and so outside the quota, until the chunk goes.
+// To erase it sooner would free nothing, since an erasure repeats the content.
+func (s *Sweep) rescue(c *block, m *marks) {
+	// An order on a chunk with only tombstones is all that leads to an unfinished write.
+	if c.err != nil || len(c.orders) == 0 && !c.newest().deleted || c.hasOnlyTombstones() || s.isWhole(c) {
 		return
 	}
-	for _, r := range c.revisions {
-		if r.deleted || r != newest && m.needs[c.id] < current {
-			continue
+	var unwritten error
+	for i := 1; i < len(c.revisions) && m.needs[c.id] == current; i++ {
+		if r := c.revisions[i]; !r.deleted {
+			if holds, _ := s.Layout.Holds(c.name, r.Revision); holds {
+				again := m.orderOn(c)
+				again.Cancels = true // which also keeps it from overdrawing a quota
+				if unwritten = s.copy(c, again, r, nil); unwritten == nil {
+					return
+				}
+				break
+			}
 		}
-		if holds, _ := s.Layout.Holds(c.name, r.Revision); !holds {
-			continue
-		} else if r == newest {
-			s.erase(c) // which saves that content once more
-			return
-		} else if s.Collection.Write(c.name, proof.Change{Parent: newest.Revision}, r.Revision) == nil {
-			return
-		}
-		break
 	}
-	if len(c.orders) > 0 && s.repeat(c, proof.Change{Cancels: true}) {
-		c.ordered = proof.Revision{}
+	if len(c.orders) > 0 {
+		s.repeat(c, proof.Change{Cancels: true})
+	} else if !errors.Is(unwritten, wire.ErrQuota) && !errors.Is(unwritten, wire.ErrFull) { // it can be read without
+		c.err = unwritten
 	}
 }
 
@@ -243,53 +287,4 @@ func (s *Sweep) eraseAndFence(chunks, doomed []*block, m *marks) map[string]bool
 		fenced[b.name] = written[i]
 	}
 	return fenced
-}
-
-// report adds what has become of the blocks that are no chunks to the result.
-func (s *Sweep) report(m *marks) {
-	for _, b := range m.blocks {
-		if s.wants(b) {
-			s.account(b)
-		}
-	}
-	for _, b := range m.holdingBack {
-		if b.err == nil && s.wants(b) {
-			s.result.Kept = append(s.result.Kept, Doubt{b.name, m.unsure[b].why})
-		}
-	}
-}
-
-func (s *Sweep) finish(chunks []*block) Result {
-	for _, c := range chunks {
-		s.account(c)
-	}
-	s.result.FreedBytes = s.freed.Load()
-	return s.result
-}
-
-func (s *Sweep) account(b *block) {
-	if b.err != nil && !errors.Is(b.err, wire.ErrRetained) { // the members' date is a heartbeat behind, and their stamps may be later
-		s.result.Kept = append(s.result.Kept, Doubt{b.name, b.err})
-	} else if b.ordered.After(b.keepFrom) {
-		next := s.due(retention.Order{})
-		for _, o := range b.orders {
-			if o.Below.After(b.keepFrom) && !s.Rules.Void(b.name, o) {
-				next = min(next, s.due(o))
-			}
-		}
-		s.wait(b.weightBelow(b.ordered)-b.weightBelow(b.keepFrom), next)
-	}
-}
-
-// due returns when an order will have waited long enough, or for one that has no stamp yet, about when.
-func (s *Sweep) due(o retention.Order) proof.Time {
-	if due, dated := s.Rules.Due(o); dated {
-		return due
-	}
-	return s.Rules.Date.Add(s.Rules.Timing.Stamp + s.Rules.Period())
-}
-
-func (s *Sweep) wait(bytes int64, until proof.Time) {
-	s.result.WaitingBytes += bytes
-	s.result.Next = min(cmp.Or(s.result.Next, until), until)
 }
