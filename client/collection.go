@@ -258,5 +258,9 @@ func (c *Client) rules(ctx context.Context) (_ retention.Rules, err error) {
 	} else if err != nil {
 		return retention.Rules{}, fmt.Errorf("%w: the stewards have not shown the collection's entry: %v", ErrRefused, err)
 	}
-	return retention.Rules{Entry: known, Timing: &n.config.Genesis.Timing, Date: proof.At(time.Now())}, nil
+	leaps, err := council.Leaps(link, n.verifier)
+	if err != nil {
+		return retention.Rules{}, fmt.Errorf("%w: the stewards have not shown the ledger's calendar: %v", ErrRefused, err)
+	}
+	return retention.ForClient(known, &n.config.Genesis.Timing, proof.At(time.Now()), leaps), nil
 }

@@ -65,7 +65,7 @@ func (s *Sweep) read(name string) *block {
 		unmeant := !o.Hides && b.id == "" && strings.HasPrefix(name, record.ReservedPrefix)
 		return unmeant || !o.Below.After(later(b.keepFrom, fence))
 	}
-	if b.id == "" {
+	if b.id == "" || name == s.Only {
 		b.asks, b.deeds = s.trace(b, log)
 		b.asks = slices.DeleteFunc(b.asks, func(a ask) bool { return isSpent(a.Order) })
 	}

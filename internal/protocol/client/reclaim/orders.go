@@ -1,7 +1,6 @@
 package reclaim
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -107,4 +106,4 @@ func (s *Sweep) ordersOnChunks(chunks []*block, m *marks) (list []Waiting) {
 }
 
 // stamped returns the date of an order's stamp, or the present one if it has none yet.
-func (s *Sweep) stamped(o retention.Order) proof.Time { return cmp.Or(o.Stamped, s.Rules.Date) }
+func (s *Sweep) stamped(o retention.Order) proof.Time { return s.Rules.Given(o) }
