@@ -82,7 +82,11 @@ func parseRoot(data []byte) (Manifest, error) {
 
 // ReadContent yields the bytes from one offset up to another, as [Folder.Read] does.
 func (a *Archive) ReadContent(ctx context.Context, c Content, from, to int64) iter.Seq2[[]byte, error] {
-	if c.chunks == nil {
+	if from < 0 || to < from || to > c.Size() {
+		return func(yield func([]byte, error) bool) {
+			yield(nil, fmt.Errorf("%w: bytes %d to %d are not within an object of %d", client.ErrBadInput, from, to, c.Size()))
+		}
+	} else if c.chunks == nil {
 		return func(yield func([]byte, error) bool) { yield(c.inline[from:to], nil) }
 	}
 	s := (&Folder{archive: a}).source(ctx)

@@ -127,8 +127,9 @@ func (g *gateway) DeleteBucket(ctx context.Context, name string) (err error) {
 	return g.deleteBlock(g.nameOf(shelf.Buckets+name), client.PutOptions{})
 }
 
-func (g *gateway) ListBuckets(_ context.Context, in s3response.ListBucketsInput) (out s3response.ListAllMyBucketsResult, err error) {
+func (g *gateway) ListBuckets(ctx context.Context, in s3response.ListBucketsInput) (out s3response.ListAllMyBucketsResult, err error) {
 	defer g.translate(&err)
+	exchangeOf(ctx).noteSignature()
 	out.Owner.ID, out.Prefix = g.owner, in.Prefix
 	clip := func(text string) string { return shelf.Buckets + text[:min(len(text), maxBucketBytes+1)] }
 	names, err := g.firstNames(clip(in.Prefix), clip(in.ContinuationToken)+shelf.AfterNumbers, int(in.MaxBuckets)+1)
@@ -152,6 +153,9 @@ func (g *gateway) ListBuckets(_ context.Context, in s3response.ListBucketsInput)
 }
 
 func (g *gateway) PutBucketVersioning(ctx context.Context, name string, status types.BucketVersioningStatus) error {
+	if err := checkVersioning(exchangeOf(ctx).request.BodyRaw()); err != nil {
+		return err
+	}
 	return g.serving(ctx).changeBucket(name, func(b *bucket) { b.Versioning = status })
 }
 
@@ -185,8 +189,9 @@ func (g *gateway) GetBucketTagging(_ context.Context, name string) (_ map[string
 
 // The front end asks for the settings below with most requests. None of them can be changed.
 
-func (g *gateway) GetBucketAcl(_ context.Context, in *s3.GetBucketAclInput) (_ []byte, err error) {
+func (g *gateway) GetBucketAcl(ctx context.Context, in *s3.GetBucketAclInput) (_ []byte, err error) {
 	defer g.translate(&err)
+	exchangeOf(ctx).noteSignature() // this is the one call between the front end's check of that and its reading of the headers
 	if _, err := g.bucket(*in.Bucket); err != nil {
 		return nil, err
 	}

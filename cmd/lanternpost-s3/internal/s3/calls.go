@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/net/http/httpguts"
 )
 
 // The front end passes over a query or a header that it does not know, and so takes an append for a put. Only what is listed here reaches it.
@@ -34,7 +34,7 @@ const (
 	copyHeader = "x-amz-copy-source"
 
 	anyQueries = "x-id x-amz-algorithm x-amz-credential x-amz-date x-amz-expires x-amz-signedheaders x-amz-signature x-amz-security-token " +
-		"x-amz-content-sha256 x-amz-user-agent x-amz-checksum-mode " +
+		"x-amz-user-agent " +
 		"awsaccesskeyid signature expires" // of version 2 signatures, which the front end refuses in better words
 	anyHeaders = "x-amz-date x-amz-content-sha256 x-amz-security-token x-amz-user-agent x-amz-api-version x-amz-te x-amz-expected-bucket-owner " +
 		"x-amz-request-payer x-amz-sdk-checksum-algorithm x-amz-checksum- x-amz-trailer x-amz-decoded-content-length"
@@ -99,6 +99,14 @@ var onlyValues = map[string][]string{
 	"list-type":                        {"2"},
 }
 
+const (
+	// neverEmpty are the queries and headers that limit what a call acts on. The front end takes an empty one for none.
+	neverEmpty = "partNumber x-amz-copy-source-range x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since " +
+		"x-amz-mp-object-size x-amz-expected-bucket-owner x-amz-source-expected-bucket-owner"
+	// repeatable are the headers of which every line is read. Of any other, and of a query, only the first would be.
+	repeatable = metaPrefix + " if-match if-none-match x-amz-copy-source-if-match x-amz-copy-source-if-none-match " + listHeaders + " x-amz-object-attributes"
+)
+
 func isAmong(name, words string) bool {
 	for word := range strings.FieldsSeq(words) {
 		if name == word || strings.HasSuffix(word, "-") && strings.HasPrefix(name, word) {
@@ -117,6 +125,10 @@ func unsupported(format string, args ...any) error {
 	return s3err.APIError{Code: "NotImplemented", Description: fmt.Sprintf(format, args...), HTTPStatusCode: http.StatusNotImplemented}
 }
 
+func invalid(format string, args ...any) error {
+	return s3err.APIError{Code: "InvalidArgument", Description: fmt.Sprintf(format, args...), HTTPStatusCode: http.StatusBadRequest}
+}
+
 func targetOf(path string) target {
 	switch bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); {
 	case key != "":
@@ -128,7 +140,9 @@ func targetOf(path string) target {
 }
 
 // checkCall refuses a request that is not one of the calls, or that has anything which its call would pass over. The path is unescaped.
-func checkCall(c fiber.Ctx, path string) error {
+// It notes the headers that stand in the query.
+func (x *exchange) checkCall(path string) error {
+	c := x.request
 	request, on := c.Request(), targetOf(path)
 	query := request.URI().QueryArgs()
 	i := slices.IndexFunc(calls, func(call call) bool {
@@ -142,27 +156,52 @@ func checkCall(c fiber.Ctx, path string) error {
 	if i < 0 || string(query.Peek("x-id")) == "ListDirectoryBuckets" { // nothing else tells that from ListBuckets
 		return unsupported("This gateway does not support that call.")
 	}
+	call, seen := calls[i], make(map[string]bool)
+	isHeader := func(name string) bool { return isAmong(name, call.headers) || isAmong(name, anyHeaders) }
 	checkValue := func(name string, value []byte) error {
-		if only := onlyValues[name]; only != nil && len(value) > 0 && !slices.Contains(only, string(value)) {
+		again := seen[name]
+		seen[name] = true
+		switch only := onlyValues[name]; {
+		case only != nil && len(value) > 0 && !slices.Contains(only, string(value)):
 			return unsupported("This gateway supports %s only as %s.", name, only[0])
+		case len(value) == 0 && name == "versionId":
+			return errEmptyVersion
+		case len(value) == 0 && isAmong(name, neverEmpty):
+			return invalid("%s is empty. Give it a value, or leave it out.", name)
+		case again && !isAmong(name, repeatable):
+			return invalid("%s is given twice.", name)
 		}
 		return nil
 	}
-	call := calls[i]
-	for key, value := range query.All() {
-		name := string(key)
-		if name == copyHeader || !isAmong(name, call.marks) && !isAmong(name, call.queries) && !isAmong(strings.ToLower(name), anyQueries) {
-			return unsupported("This gateway does not support the query %q in this call.", name)
+	for key, value := range request.Header.All() {
+		if name := strings.ToLower(string(key)); !mayChangeMeaning(name) {
+			continue
+		} else if !isAmong(name, call.marks) && !isHeader(name) {
+			return s3err.GetNotImplementedErr(name, "This gateway does not support that header in this call.")
 		} else if err := checkValue(name, value); err != nil {
 			return err
 		}
 	}
-	for key, value := range request.Header.All() {
-		name := strings.ToLower(string(key))
-		if mayChangeMeaning(name) && !isAmong(name, call.marks) && !isAmong(name, call.headers) && !isAmong(name, anyHeaders) {
-			return s3err.GetNotImplementedErr(name, "This gateway does not support that header in this call.")
-		} else if err := checkValue(name, value); err != nil {
-			return err
+	for key, value := range query.All() {
+		switch name, lower := string(key), strings.ToLower(string(key)); {
+		case isAmong(lower, anyQueries):
+		case isAmong(lower, movable) && isHeader(lower):
+			if c.Get(lower) == string(value) && len(value) > 0 {
+				continue
+			} else if seen[lower] {
+				return invalid("%s is given twice.", lower)
+			} else if !httpguts.ValidHeaderFieldName(lower) || !httpguts.ValidHeaderFieldValue(string(value)) {
+				return invalid("The query %q stands for a header, and has a character that a header cannot have.", name)
+			} else if err := checkValue(lower, value); err != nil {
+				return err
+			}
+			x.moved[lower] = string(value)
+		case name == copyHeader || !isAmong(name, call.marks) && !isAmong(name, call.queries):
+			return unsupported("This gateway does not support the query %q in this call.", name)
+		default:
+			if err := checkValue(name, value); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

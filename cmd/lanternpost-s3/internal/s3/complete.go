@@ -36,7 +36,7 @@ func (g *gateway) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMu
 		default: // across a gap the first answer may have been that chunks are missing
 			w := g.newWrite(*in.Bucket, *in.Key, nil)
 			w.version = done.Version
-			w.replyEarly(ctx)
+			w.replyEarly(exchangeOf(ctx))
 			r, err = done, g.archive.Secure(g.ctx, done.block.Data)
 		}
 	}
@@ -66,7 +66,8 @@ func (g *gateway) complete(ctx context.Context, in *s3.CompleteMultipartUploadIn
 	} else if in.ChecksumType != "" && in.ChecksumType != r.Checksum.Type {
 		return nil, s3err.GetChecksumTypeMismatchOnMpErr(cmp.Or(r.Checksum.Type, "null"))
 	}
-	version, given := versionOfUpload(*in.UploadId), matching(in.IfMatch, in.IfNoneMatch)
+	announced := r.Checksum.Algorithm != "" // as on S3, an upload that has named no algorithm can have no other checked
+	version, given := versionOfUpload(*in.UploadId), preconditionsOf(exchangeOf(ctx).request).ofWrite()
 	isMade := func(current *record) bool { return current != nil && current.Version == version }
 	var unlessMade condition
 	if given != nil {
@@ -89,7 +90,7 @@ func (g *gateway) complete(ctx context.Context, in *s3.CompleteMultipartUploadIn
 		_, err := g.upload(*in.Bucket, *in.Key, *in.UploadId)
 		return err
 	}
-	w.replyEarly(ctx)
+	w.replyEarly(exchangeOf(ctx))
 	named := value(in.MultipartUpload).Parts
 	parts, err := g.namedParts(*in.UploadId, r, named)
 	if err != nil {
@@ -111,7 +112,7 @@ func (g *gateway) complete(ctx context.Context, in *s3.CompleteMultipartUploadIn
 	} else if r.Checksum, err = r.joinChecksums(parts); err != nil {
 		return nil, err
 	}
-	if given := checksumIn(in); given.Algorithm == r.Checksum.Algorithm && given.withoutCount().Value != r.Checksum.withoutCount().Value {
+	if given := checksumIn(in); (given.Algorithm == r.Checksum.Algorithm || given.Value != "" && announced) && given.withoutCount().Value != r.Checksum.withoutCount().Value {
 		return nil, s3err.GetChecksumBadDigestErr(given.Algorithm)
 	} else if r.content, err = g.archive.JoinContents(g.ctx, w.name, contents); err != nil {
 		return nil, err

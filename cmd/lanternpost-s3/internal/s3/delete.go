@@ -15,21 +15,24 @@ import (
 // A removal is the delete of an object or of one version, and how it has ended.
 type removal struct {
 	types.ObjectIdentifier
+	match  etags // in place of the identifier's ETag
 	result types.DeletedObject
 	err    error
 }
 
 // condition returns nil if the delete has none.
 func (r *removal) condition() condition {
-	given := backend.ObjectDeletePreconditions{IfMatch: r.ETag, IfMatchLastModTime: r.LastModifiedTime, IfMatchSize: r.Size}
-	if given == (backend.ObjectDeletePreconditions{}) {
+	given := backend.ObjectDeletePreconditions{IfMatchLastModTime: r.LastModifiedTime, IfMatchSize: r.Size}
+	if r.match == nil && !given.IsSet() {
 		return nil
 	}
 	return func(current *record) error {
-		if absent := current == nil || current.Marker; absent && r.ETag != nil {
+		if absent := current == nil || current.Marker; absent && r.match != nil {
 			return s3err.GetAPIError(s3err.ErrNoSuchKey)
 		} else if absent {
 			return nil
+		} else if r.match != nil && !r.match.has(current.ETag, false) {
+			return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 		}
 		return backend.EvaluateObjectDeletePreconditions(current.ETag, current.Modified, current.size, given)
 	}
@@ -66,7 +69,9 @@ func (g *gateway) remove(bucket, key string, removals []*removal) {
 	for _, r := range removals {
 		if r.err = cmp.Or(checkKey(key), checkVersion(value(r.VersionId))); r.err != nil {
 			continue
-		} else if value(r.VersionId) == "" {
+		} else if r.VersionId != nil && *r.VersionId == "" {
+			r.err = errEmptyVersion
+		} else if r.VersionId == nil {
 			r.err = g.removeObject(bucket, r)
 		} else {
 			ofVersions = append(ofVersions, r)
@@ -85,8 +90,8 @@ func (g *gateway) DeleteObject(ctx context.Context, in *s3.DeleteObjectInput) (_
 	if _, err := g.freshBucket(*in.Bucket); err != nil {
 		return nil, err
 	}
-	r := &removal{ObjectIdentifier: types.ObjectIdentifier{
-		Key: in.Key, VersionId: in.VersionId, ETag: in.IfMatch, LastModifiedTime: in.IfMatchLastModifiedTime, Size: in.IfMatchSize,
+	r := &removal{match: preconditionsOf(exchangeOf(ctx).request).match, ObjectIdentifier: types.ObjectIdentifier{
+		Key: in.Key, VersionId: unlessZero(value(in.VersionId)), LastModifiedTime: in.IfMatchLastModifiedTime, Size: in.IfMatchSize,
 	}}
 	g.serving(ctx).remove(*in.Bucket, *in.Key, []*removal{r})
 	return &s3.DeleteObjectOutput{DeleteMarker: r.result.DeleteMarker, VersionId: cmp.Or(r.result.VersionId, r.result.DeleteMarkerVersionId)}, r.err
@@ -97,6 +102,9 @@ func (g *gateway) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) 
 	if _, err := g.freshBucket(*in.Bucket); err != nil {
 		return out, err
 	}
+	if err := checkDeletes(exchangeOf(ctx).request.BodyRaw()); err != nil {
+		return out, err
+	}
 	g = g.serving(ctx)
 	var keys []string
 	removals, byKey := make([]removal, len(in.Delete.Objects)), make(map[string][]*removal)
@@ -105,6 +113,9 @@ func (g *gateway) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) 
 			keys = append(keys, *o.Key)
 		}
 		removals[i].ObjectIdentifier, byKey[*o.Key] = o, append(byKey[*o.Key], &removals[i])
+		if o.ETag != nil {
+			removals[i].match = etags{*o.ETag}
+		}
 	}
 	_ = each(len(keys), func(i int) error {
 		g.remove(*in.Bucket, keys[i], byKey[keys[i]])

@@ -21,12 +21,15 @@ import (
 
 // An exchange is what the back end needs of a request and its connection, and the front end does not pass on.
 type exchange struct {
+	request             fiber.Ctx // it is reused once the request is answered
 	conn                net.Conn
-	ifRange             string
-	receipt, versioning bool // it has that query
-	encodesKeys         bool // it has asked for encoding-type=url
+	moved               map[string]string // the headers that stand in its query
+	signed              bool              // its signature has been found right
+	receipt, versioning bool              // it has that query
+	encodesKeys         bool              // it has asked for encoding-type=url
 
 	reference    string // if it is set, it stands in the reply for the start of a character reference
+	markers      []bool // for each entry of a listing of versions, in order, whether it is a delete marker
 	stopWatching func()
 	early        earlyReply
 }
@@ -39,7 +42,7 @@ func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{})
 func handle(c fiber.Ctx) error {
 	query := c.Request().URI().QueryArgs()
 	x := &exchange{
-		conn: c.RequestCtx().Conn(), ifRange: strings.Clone(c.Get("If-Range")),
+		request: c, conn: c.RequestCtx().Conn(), moved: make(map[string]string),
 		receipt: query.Has("receipt"), versioning: query.Has("versioning"), encodesKeys: len(query.Peek("encoding-type")) > 0,
 	}
 	x.early.chunked = c.Request().Header.IsHTTP11()
@@ -48,21 +51,50 @@ func handle(c fiber.Ctx) error {
 	path, err := url.PathUnescape(string(c.Request().URI().PathOriginal()))
 	if err != nil {
 		return c.Next() // which refuses it
-	} else if refusal, ok := errors.AsType[s3err.S3Error](checkCall(c, path)); ok {
+	} else if err = x.checkCall(path); err == nil {
+		err = x.guardPayload()
+	}
+	if refusal, ok := errors.AsType[s3err.S3Error](err); ok {
 		c.Response().Header.SetContentType(fiber.MIMEApplicationXML)
 		return c.Status(refusal.StatusCode()).Send(refusal.XMLBody(utils.EnsureRequestIDs(c)))
+	} else if err != nil {
+		return err
 	}
 	return c.Next()
 }
 
+// noteSignature does what must wait for the front end to find a request's signature right. Before that it does nothing.
+func (x *exchange) noteSignature() {
+	if x.signed || !utils.ContextKeySignature.IsSet(x.request) {
+		return
+	}
+	x.signed = true
+	x.restoreHeaders()
+	if c, ok := x.conn.(*conn); ok {
+		c.keep()
+	}
+}
+
 func (x *exchange) end(c fiber.Ctx) {
+	counted, isCounted := x.conn.(*conn)
+	if isCounted && x.signed {
+		defer counted.handled.Store(true)
+	}
+	if len(x.markers) > 0 && c.Response().StatusCode() == http.StatusOK {
+		c.Response().SetBody(interleave(c.Response().Body(), x.markers))
+	}
 	if x.stopWatching != nil {
 		x.stopWatching()
 	}
 	if x.reference != "" {
 		c.Response().SetBody(bytes.ReplaceAll(c.Response().Body(), []byte(x.reference), []byte("&#x")))
 	}
-	if !x.early.end(c) && c.Response().StatusCode() >= http.StatusBadRequest {
+	if x.early.end(c) || c.Response().StatusCode() < http.StatusBadRequest {
+		return
+	} else if x.signed || !isCounted {
+		x.drain(c)
+	} else if counted.all.strangers.TryAcquire(1) {
+		defer counted.all.strangers.Release(1)
 		x.drain(c)
 	}
 }
@@ -95,6 +127,7 @@ var errClientGone = errors.New("the client has gone")
 // That client has been told of no success, and may since have written something else.
 func (g *gateway) serving(request context.Context) *gateway {
 	x := exchangeOf(request)
+	x.noteSignature()
 	// A write goes on reaching the slower members after its answer, so this context ends in no other case.
 	ctx, cancel := context.WithCancelCause(context.Background())
 	served := &gateway{shared: g.shared, ctx: ctx, isAwaited: func() error {

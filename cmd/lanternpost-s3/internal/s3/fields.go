@@ -30,7 +30,7 @@ func setField(of any, name, text string) {
 }
 
 // newRecord returns what a request to make an object says of it.
-func newRecord(request any, metadata map[string]string) (_ *record, err error) {
+func newRecord(x *exchange, request any, metadata map[string]string) (_ *record, err error) {
 	r := &record{Key: field(request, "Key"), Headers: make(map[string][]byte), Metadata: make(map[string][]byte)}
 	if len(r.Key) > maxKeyBytes {
 		return nil, s3err.GetKeyTooLongErr(int64(len(r.Key)), maxKeyBytes)
@@ -40,8 +40,10 @@ func newRecord(request any, metadata map[string]string) (_ *record, err error) {
 			r.Headers[name] = []byte(text)
 		}
 	}
-	for name, text := range metadata {
-		r.Metadata[name] = []byte(text)
+	for _, given := range []map[string]string{metadata, x.movedMetadata()} {
+		for name, text := range given {
+			r.Metadata[name] = []byte(text)
+		}
 	}
 	r.Tags, err = backend.ParseObjectTags(field(request, "Tagging"))
 	return r, err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -27,14 +28,12 @@ func (g *gateway) find(ctx context.Context, in *s3.GetObjectInput) (out *s3.GetO
 		}
 		return out, nil, 0, err
 	}
-	err = backend.EvaluatePreconditions(r.ETag, r.Modified, backend.PreConditions{
-		IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModSince: in.IfModifiedSince, IfUnmodeSince: in.IfUnmodifiedSince,
-	})
-	if err != nil {
+	x := exchangeOf(ctx)
+	if err := backend.EvaluatePreconditions(r.ETag, r.Modified, preconditionsOf(x.request).against(r.ETag)); err != nil {
 		return out, nil, 0, err
 	}
 	wanted := value(in.Range)
-	if tag := exchangeOf(ctx).ifRange; tag != "" && tag != r.ETag { // a date never matches, since two versions may have the same
+	if tags := etagsIn(x.request, "if-range"); tags != nil && !slices.Equal(tags, etags{r.ETag}) { // a date never matches, since two versions may have the same
 		wanted = ""
 	}
 	from, length, ranged, err := backend.ParseObjectRange(r.size, wanted)
@@ -113,7 +112,6 @@ func (g *gateway) HeadObject(ctx context.Context, in *s3.HeadObjectInput) (_ *s3
 	defer g.translate(&err)
 	got, r, _, err := g.find(ctx, &s3.GetObjectInput{
 		Bucket: in.Bucket, Key: in.Key, VersionId: in.VersionId, Range: in.Range, PartNumber: in.PartNumber, ChecksumMode: in.ChecksumMode,
-		IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModifiedSince: in.IfModifiedSince, IfUnmodifiedSince: in.IfUnmodifiedSince,
 	})
 	if got == nil {
 		return nil, err

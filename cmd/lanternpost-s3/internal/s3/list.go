@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	"lanternpost.org/lanternpost/client"
@@ -68,20 +66,20 @@ func (g *gateway) walk(l *listing, withMarkers bool, visit func(stated) error) e
 		if stem, cut := shelf.Escape(passed); passed != "" && !cut {
 			o.After = max(o.After, names+stem+afterAll)
 		}
-		batch, next, err := g.batch(l, o, passed)
+		batch, next, err := g.batch(o)
 		if err != nil {
 			return err
 		}
 		o.After, more = next, next != ""
 		for i := 0; i < len(batch) && !l.truncated; i++ {
-			v := batch[i]
-			if key, _ := shelf.KeyIn(v.at.name); passed != "" && l.common(key) == passed {
+			if key, _ := shelf.KeyIn(batch[i].at.name); passed != "" && l.common(key) == passed {
 				continue
-			} else if v.record == nil {
-				if v.record, err = g.describe(v.at); err != nil {
+			} else if batch[i].record == nil {
+				if err := g.describeSome(batch, l.ahead(batch, i)); err != nil {
 					return err
 				}
 			}
+			v := batch[i]
 			switch common := l.common(v.Key); {
 			case v.Key <= l.after || !strings.HasPrefix(v.Key, l.prefix) || v.Marker && !withMarkers:
 			case common == "":
@@ -97,23 +95,56 @@ func (g *gateway) walk(l *listing, withMarkers bool, visit func(stated) error) e
 	return nil
 }
 
-// batch returns a page of objects in the order of their keys, and where the next begins. It reads those that the listing is sure to need.
-func (g *gateway) batch(l *listing, o client.ListOptions, passed string) (batch []stated, next string, _ error) {
+// ahead returns the objects of a batch that are best read together with one that the listing needs.
+// A common prefix needs only its first key, unless that is a delete marker. So the more markers it has shown, the more of it is read at once.
+func (l *listing) ahead(batch []stated, needed int) (wanted []int) {
+	const growth = 4
+	commonOf := func(i int) string {
+		key, _ := shelf.KeyIn(batch[i].at.name)
+		return l.common(key)
+	}
+	for end, items := 0, 0; end < len(batch) && items <= max(int(l.room), callsAtOnce); {
+		start, common := end, commonOf(end)
+		for end++; common != "" && end < len(batch) && commonOf(end) == common; {
+			end++
+		}
+		if end <= needed {
+			continue
+		}
+		unread := start
+		for unread < end && (unread < needed || batch[unread].record != nil && batch[unread].Marker) {
+			unread++
+		}
+		if unread < end && batch[unread].record == nil {
+			for i := unread; i < min(end, unread+1+growth*(unread-start)); i++ {
+				wanted = append(wanted, i)
+			}
+		}
+		items++
+	}
+	return wanted
+}
+
+func (g *gateway) describeSome(batch []stated, wanted []int) error {
+	return each(len(wanted), func(i int) (err error) {
+		batch[wanted[i]].record, err = g.describe(batch[wanted[i]].at)
+		return err
+	})
+}
+
+// batch returns a page of objects in the order of their keys, and where the next begins. It reads only those whose names do not show their keys.
+func (g *gateway) batch(o client.ListOptions) (batch []stated, next string, _ error) {
 	var wanted []int
-	var anyCut bool
 	for cut := true; cut; { // keys that are too long for their names come in the order of their hashes, so it never stops among those
 		page, err := g.page(o)
 		if err != nil {
 			return nil, "", err
 		}
 		for _, e := range page.Entries {
-			var key string
-			key, cut = shelf.KeyIn(e.Name)
-			common := l.common(key)
-			if anyCut = anyCut || cut; cut || (common == "" || common != passed) && len(wanted) <= max(int(l.room), callsAtOnce) {
+			if _, cut = shelf.KeyIn(e.Name); cut {
 				wanted = append(wanted, len(batch))
 			}
-			batch, passed = append(batch, stated{at: revisionOf{e.Name, e.Revision}}), common
+			batch = append(batch, stated{at: revisionOf{e.Name, e.Revision}})
 		}
 		o.After, next = page.Next, page.Next
 		if cut = cut && next != ""; cut {
@@ -128,11 +159,8 @@ func (g *gateway) batch(l *listing, o client.ListOptions, passed string) (batch 
 			}
 		}
 	}
-	err := each(len(wanted), func(i int) (err error) {
-		batch[wanted[i]].record, err = g.describe(batch[wanted[i]].at)
-		return err
-	})
-	if anyCut {
+	err := g.describeSome(batch, wanted)
+	if len(wanted) > 0 {
 		keyOf := func(v stated) string {
 			key, _ := shelf.KeyIn(v.at.name)
 			return cmp.Or(value(v.record).Key, key)
@@ -173,7 +201,7 @@ func (g *gateway) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3r
 func (g *gateway) ListObjectsV2(ctx context.Context, in *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
 	token, err := base64.RawURLEncoding.DecodeString(value(in.ContinuationToken)) // since XML cannot carry every key
 	if err != nil {
-		return s3response.ListObjectsV2Result{}, s3err.APIError{Code: "InvalidArgument", Description: "That continuation token is not from this server.", HTTPStatusCode: http.StatusBadRequest}
+		return s3response.ListObjectsV2Result{}, invalid("That continuation token is not from this server.")
 	}
 	l := &listing{bucket: *in.Bucket, prefix: value(in.Prefix), delimiter: value(in.Delimiter), after: max(value(in.StartAfter), string(token)), room: value(in.MaxKeys)}
 	x := exchangeOf(ctx)

@@ -1,14 +1,14 @@
 package s3
 
 import (
+	"bytes"
 	"context"
-	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	"lanternpost.org/lanternpost/client"
@@ -37,7 +37,26 @@ func (g *gateway) versionsAfter(name, marker string) (versions []stated, passed 
 			return versions, passed, nil
 		}
 	}
-	return nil, 0, s3err.APIError{Code: "InvalidArgument", Description: "The key has no such version to go on after. List it from its start.", HTTPStatusCode: http.StatusBadRequest}
+	return nil, 0, invalid("The key has no such version to go on after. List it from its start.")
+}
+
+// entryPattern finds the entries of a listing of versions. A key cannot pass for a tag, since XML escapes it.
+var entryPattern = regexp.MustCompile(`(?s)<DeleteMarker>.*?</DeleteMarker>|<Version>.*?</Version>`)
+
+// interleave puts the entries of a reply in the order of the listing. The front end sends all markers apart from all versions.
+func interleave(reply []byte, markers []bool) []byte {
+	byKind := make(map[bool][][]byte)
+	for _, entry := range entryPattern.FindAll(reply, -1) {
+		isMarker := bytes.HasPrefix(entry, []byte("<DeleteMarker>"))
+		byKind[isMarker] = append(byKind[isMarker], entry)
+	}
+	rest := entryPattern.ReplaceAll(reply, nil)
+	end := bytes.LastIndex(rest, []byte("</"))
+	ordered := slices.Clone(rest[:end])
+	for _, isMarker := range markers {
+		ordered, byKind[isMarker] = append(ordered, byKind[isMarker][0]...), byKind[isMarker][1:]
+	}
+	return append(ordered, rest[end:]...)
 }
 
 // logsAtOnce is how many keys' histories a listing reads at a time.
@@ -53,7 +72,7 @@ func (g *gateway) ListObjectVersions(ctx context.Context, in *s3.ListObjectVersi
 	add := func(versions []stated, from int) {
 		for i := from; i < len(versions) && l.admit(versions[i].Key); i++ {
 			v, key, id := versions[i], x.listed(&versions[i].Key), new(versions[i].versionID())
-			if last = v; v.Marker {
+			if last, x.markers = v, append(x.markers, v.Marker); v.Marker {
 				out.DeleteMarkers = append(out.DeleteMarkers, s3response.DeleteMarkerEntry{Key: key, VersionId: id, IsLatest: new(i == 0), LastModified: &v.Modified, Owner: owner})
 				continue
 			}

@@ -30,7 +30,7 @@ func (r *record) partAlgorithm() types.ChecksumAlgorithm {
 
 func (g *gateway) CreateMultipartUpload(ctx context.Context, in s3response.CreateMultipartUploadInput) (out s3response.InitiateMultipartUploadResult, err error) {
 	defer g.translate(&err)
-	r, err := newRecord(&in, in.Metadata)
+	r, err := newRecord(exchangeOf(ctx), &in, in.Metadata)
 	if err != nil {
 		return out, err
 	}
@@ -192,26 +192,24 @@ func (g *gateway) UploadPart(ctx context.Context, in *s3.UploadPartInput) (_ *s3
 func (g *gateway) UploadPartCopy(ctx context.Context, in *s3.UploadPartCopyInput) (out s3response.CopyPartResult, err error) {
 	defer g.translate(&err)
 	g, x := g.serving(ctx), exchangeOf(ctx)
-	source, bucket, _, err := g.copySource(*in.CopySource, value(in.ExpectedSourceBucketOwner), backend.PreConditions{
-		IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch, IfModSince: in.CopySourceIfModifiedSince, IfUnmodeSince: in.CopySourceIfUnmodifiedSince,
-	})
+	source, err := g.copySource(x)
 	if err != nil {
 		return out, err
 	}
 	from, length, err := backend.ParseCopySourceRange(source.size, value(in.CopySourceRange))
 	if err != nil {
 		return out, err
-	} else if length > maxCopyBytes {
+	} else if length = min(length, source.size-from); length > maxCopyBytes { // the front end gives an open range one byte too many
 		return out, s3err.GetCopySourceObjectTooLargeErr(maxCopyBytes)
 	}
 	x.early.start(x.conn, earlyAfter, "")
-	bytes := g.open(source, from, from+length)
+	bytes := g.open(source.record, from, from+length)
 	defer bytes.Close()
 	part, sum, err := g.putPart(*in.Bucket, *in.Key, *in.UploadId, *in.PartNumber, body{Reader: bytes, length: &length})
 	if err != nil {
 		return out, err
 	}
-	out.ETag, out.LastModified, out.CopySourceVersionId = &part.ETag, part.Modified, value(g.shownVersion(bucket, source))
+	out.ETag, out.LastModified, out.CopySourceVersionId = &part.ETag, part.Modified, value(g.shownVersion(source.bucket, source.record))
 	sum.show(&out)
 	return out, nil
 }

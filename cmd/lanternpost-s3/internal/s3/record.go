@@ -11,6 +11,7 @@ import (
 	"iter"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -96,6 +97,16 @@ func parseRecord(b *client.Block) (*record, error) {
 		return nil, err
 	} else if err = errors.Join(err, json.Unmarshal(o.Meta, r)); err != nil {
 		return nil, fmt.Errorf("%w: the block %q is %w: %v", archive.ErrFormat, b.Proof.Proposal.Name, errNoObject, err)
+	}
+	// A grant limits the names that its key writes, and not what the blocks say. So an object's key is the one in its name.
+	name := b.Proof.Proposal.Name
+	if rest, isObject := strings.CutPrefix(name, shelf.Objects); isObject {
+		bucket, _, _ := strings.Cut(rest, "/")
+		if key, cut := shelf.KeyIn(name); !cut {
+			r.Key = key
+		} else if shelf.ObjectStem(bucket, r.Key) != shelf.Stem(name) {
+			return nil, fmt.Errorf("%w: the block %q is %w: it has another name's key", archive.ErrFormat, name, errNoObject)
+		}
 	}
 	return r, nil
 }

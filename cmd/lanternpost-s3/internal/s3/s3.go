@@ -91,7 +91,9 @@ func Serve(ctx context.Context, c *client.Client, timeout time.Duration, keys ho
 	c.Network().HoldDirectory()
 	root := auth.Account{Access: keys.Access, Secret: keys.Secret, Role: auth.RoleAdmin}
 	server, err := s3api.New(g, middlewares.RootUserConfig{Access: keys.Access, Secret: keys.Secret}, region, auth.NewIAMServiceSingle(root), nil, nil, nil, nil,
-		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithMpMaxParts(maxParts), s3api.WithConcurrencyLimiter(maxConnections, maxRequests),
+		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithMpMaxParts(maxParts),
+		s3api.WithWrapListener(newConnections(maxConnections).listen),
+		s3api.WithConcurrencyLimiter(2*maxConnections, maxRequests), // it counts a connection for a moment after that is closed
 		s3api.WithMiddleware("/", handle), s3api.WithOnListenAddrs(listening))
 	if err != nil {
 		return err

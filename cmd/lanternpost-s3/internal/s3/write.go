@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 
 	"lanternpost.org/lanternpost/archive"
@@ -32,19 +31,6 @@ func untilUnopposed(change func() error) (err error) {
 func randomID() (id archive.VersionID) {
 	rand.Read(id[:])
 	return id
-}
-
-// A condition judges the current version of an object, which is nil if there is none. It is never asked while that is unknown.
-type condition func(current *record) error
-
-// matching returns the condition of a put's headers, or nil if they set none.
-func matching(ifMatch, ifNoneMatch *string) condition {
-	if ifMatch == nil && ifNoneMatch == nil {
-		return nil
-	}
-	return func(current *record) error {
-		return backend.EvaluateObjectPutPreconditions(value(current).ETag, ifMatch, ifNoneMatch, current != nil && !current.Marker)
-	}
 }
 
 // A write changes one object.
