@@ -14,12 +14,12 @@ import (
 //
 // A sweep frees chunks that nothing names, so save the object with [Archive.Commit].
 func (a *Archive) UploadContent(ctx context.Context, name string, r io.Reader, whole bool) (Content, error) {
-	start, err := io.ReadAll(io.LimitReader(r, maxInlineBytes+1))
-	if err != nil || len(start) == 0 || whole && len(start) <= maxInlineBytes {
+	start, err := io.ReadAll(io.LimitReader(r, MaxInlineBytes+1))
+	if err != nil || len(start) == 0 || whole && len(start) <= MaxInlineBytes {
 		return Content{inline: start}, err
 	}
 	return a.writeBlob(ctx, name, func(w *blobWriter) error {
-		if w.pending = start; len(start) <= maxInlineBytes {
+		if w.pending = start; len(start) <= MaxInlineBytes {
 			return nil
 		}
 		return w.readFrom(r)

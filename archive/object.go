@@ -16,10 +16,10 @@ import (
 var objectFormat = codec.Format{Name: "object", Magic: manifest.ObjectMagic, Version: 1}
 
 const (
-	// maxInlineBytes is the most content that stands in an object's own block. A listing reads a thousand of those.
-	maxInlineBytes = 16 << 10
+	// MaxInlineBytes is the most content that stands in an object's own block. A listing reads a thousand of those.
+	MaxInlineBytes = 16 << 10
 	// MaxMetaBytes leaves an object's block no larger than a manifest.
-	MaxMetaBytes = maxManifestBytes - maxInlineBytes - MaxRemovals*len(VersionID{}) - 256
+	MaxMetaBytes = maxManifestBytes - MaxInlineBytes - MaxRemovals*len(VersionID{}) - 256
 )
 
 // An Object is one string of bytes of any length, under a block that describes it. Its chunks are kept, checked and freed as a folder's are.
@@ -47,7 +47,7 @@ func (o *Object) Code(c *codec.Coder) {
 	o.ObjectHead.Code(c)
 	c.Bytes(&o.Meta, MaxMetaBytes)
 	if codec.Optional(c, &o.chunks); o.chunks == nil {
-		c.Bytes(&o.inline, maxInlineBytes)
+		c.Bytes(&o.inline, MaxInlineBytes)
 	}
 }
 

@@ -35,6 +35,37 @@ func (b bounded) Delete(ctx context.Context, name string, o client.PutOptions) (
 	return b.client.Delete(ctx, name, o)
 }
 
+func (b bounded) Fence(ctx context.Context, name string, o client.PutOptions) (*client.Block, error) {
+	ctx, cancel := client.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.client.Fence(ctx, name, o)
+}
+
+func (b bounded) Confirm(ctx context.Context, name string, revision proof.Revision) error {
+	ctx, cancel := client.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.client.Confirm(ctx, name, revision)
+}
+
+func (b bounded) MayWrite(ctx context.Context, name string) error {
+	ctx, cancel := client.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return b.client.MayWrite(ctx, name)
+}
+
+// GrantPrefix asks the stewards for the prefix to which the client's key is limited, if any.
+func (b bounded) GrantPrefix(ctx context.Context) (string, error) {
+	ctx, cancel := client.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	r, err := b.client.Registration(ctx)
+	for _, w := range r.Writers {
+		if w.Key == b.client.Key() {
+			return w.Prefix, nil
+		}
+	}
+	return "", err
+}
+
 func (b bounded) LogWith(ctx context.Context, name string, o client.LogOptions) ([]*client.Block, error) {
 	ctx, cancel := client.WithTimeout(ctx, b.timeout)
 	defer cancel()

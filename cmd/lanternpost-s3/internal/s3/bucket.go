@@ -3,16 +3,13 @@ package s3
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"maps"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/auth"
-	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -32,39 +29,58 @@ type bucket struct {
 	Versioning types.BucketVersioningStatus `json:"versioning,omitempty"`
 	Tags       map[string]string            `json:"tags,omitempty"`
 
-	block  *client.Block
-	readAt time.Time
+	block   *client.Block
+	readAt  time.Time
+	changes uint64 // how many the gateway had made by then
 }
 
+// holdBucket waits for a bucket's turn, which its delete needs alone, and which the writes that add to it share. Take it before an object's.
+func (g *gateway) holdBucket(name string, alone bool) (end func()) {
+	return g.turns.take(shelf.Buckets+name, alone)
+}
+
+// bucket returns settings that are no older than bucketLife, or than this gateway's last change to them.
 func (g *gateway) bucket(name string) (*bucket, error) {
-	if b, ok := g.buckets.Get(name); ok && time.Since(b.readAt) < bucketLife {
+	changes := g.bucketChanges.Load()
+	if b, ok := g.buckets.Get(name); ok && b.changes >= changes && time.Since(b.readAt) < bucketLife {
 		return b, nil
 	}
-	b, err, shared := g.bucketReads.Do(strings.Clone(name), func() (any, error) {
-		return (&gateway{shared: g.shared, ctx: g.lasting}).freshBucket(name) // others wait for it, whether or not this client does
+	b, err, shared := g.bucketReads.Do(fmt.Sprint(changes, "/", name), func() (any, error) {
+		return g.detached().freshBucket(name) // others wait for it, whether or not this client does
 	})
-	if _, absent := err.(s3err.S3Error); absent && shared { // that read may have begun before the bucket was made
+	if _, absent := err.(s3err.S3Error); absent && shared { // that read may have begun before another gateway made the bucket
 		return g.freshBucket(name)
 	}
 	return b.(*bucket), err
 }
 
-func (g *gateway) freshBucket(name string) (_ *bucket, err error) {
-	b := &bucket{readAt: time.Now()}
-	if b.block, err = g.newestBlock(g.nameOf(shelf.Buckets + name)); err != nil {
+func (g *gateway) freshBucket(name string) (*bucket, error) {
+	readAt, changes := time.Now(), g.bucketChanges.Load()
+	block, err := g.newestBlock(g.nameOf(shelf.Buckets + name))
+	if err != nil {
 		return nil, err
-	} else if b.block == nil {
+	} else if block == nil {
 		g.buckets.Delete(name)
 		return nil, s3err.GetBucketErr(s3err.ErrNoSuchBucket, strings.Clone(name))
-	} else if err := json.Unmarshal(b.block.Data, b); err != nil {
+	}
+	b, err := parseBucket(name, block)
+	if err == nil {
+		b.readAt, b.changes = readAt, changes
+		g.buckets.Put(strings.Clone(name), b)
+	}
+	return b, err
+}
+
+func parseBucket(name string, block *client.Block) (*bucket, error) {
+	b := &bucket{block: block}
+	if err := json.Unmarshal(block.Data, b); err != nil {
 		return nil, fmt.Errorf("%w: the settings of the bucket %q: %v", archive.ErrFormat, name, err)
 	}
-	g.buckets.Put(strings.Clone(name), b)
 	return b, nil
 }
 
 func (g *gateway) saveBucket(name string, b *bucket, condition client.PutOptions) error {
-	defer g.buckets.Delete(name)
+	defer g.bucketChanges.Add(1)
 	data, _ := json.Marshal(b) // every field has a JSON form
 	return g.putBlock(g.nameOf(shelf.Buckets+name), data, condition)
 }
@@ -82,49 +98,10 @@ func (g *gateway) changeBucket(name string, change func(*bucket)) (err error) {
 	})
 }
 
-func (g *gateway) CreateBucket(ctx context.Context, in *s3.CreateBucketInput, _ []byte) (err error) {
-	defer g.translate(&err)
-	b := &bucket{Created: now()}
-	if b.Tags, err = backend.ParseCreateBucketTags(value(in.CreateBucketConfiguration).Tags); err != nil {
-		return err
-	} else if err = g.serving(ctx).saveBucket(*in.Bucket, b, client.PutOptions{IfAbsent: true}); !errors.Is(err, client.ErrConflict) {
-		return err
-	}
-	// As in us-east-1, to make one's own bucket again succeeds, and changes nothing.
-	old, err := g.freshBucket(*in.Bucket)
-	if err == nil && len(b.Tags) > 0 && !maps.Equal(old.Tags, b.Tags) {
-		return s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, *in.Bucket)
-	}
-	return err
-}
-
 func (g *gateway) HeadBucket(_ context.Context, in *s3.HeadBucketInput) (_ *s3.HeadBucketOutput, err error) {
 	defer g.translate(&err)
 	_, err = g.freshBucket(*in.Bucket)
 	return new(s3.HeadBucketOutput), err
-}
-
-func (g *gateway) DeleteBucket(ctx context.Context, name string) (err error) {
-	defer g.translate(&err)
-	g = g.serving(ctx)
-	defer g.buckets.Delete(name)
-	if b, err := g.freshBucket(name); err != nil {
-		return err
-	} else if page, err := g.page(client.ListOptions{Prefix: objectsOf(name), Limit: 1}); err != nil {
-		return err
-	} else if len(page.Entries) > 0 && b.Versioning != "" {
-		return s3err.GetBucketErr(s3err.ErrVersionedBucketNotEmpty, name)
-	} else if len(page.Entries) > 0 {
-		return s3err.GetBucketErr(s3err.ErrBucketNotEmpty, name)
-	}
-	for upload, err := range g.names(uploadsOf(name), "") {
-		if err != nil {
-			return err
-		} else if err := g.endUpload(name, upload.base()); err != nil {
-			return err
-		}
-	}
-	return g.deleteBlock(g.nameOf(shelf.Buckets+name), client.PutOptions{})
 }
 
 func (g *gateway) ListBuckets(ctx context.Context, in s3response.ListBucketsInput) (out s3response.ListAllMyBucketsResult, err error) {

@@ -18,7 +18,6 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"lanternpost.org/lanternpost/archive"
-	"lanternpost.org/lanternpost/client"
 )
 
 func (g *gateway) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMultipartUploadInput) (out s3response.CompleteMultipartUploadResult, version string, err error) {
@@ -26,18 +25,8 @@ func (g *gateway) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMu
 	g = g.serving(ctx)
 	r, err := g.complete(ctx, in)
 	if _, refused := errors.AsType[s3err.S3Error](err); refused { // a client whose answer was lost asks again
-		switch done, unknown := g.newest(g.objectName(*in.Bucket, *in.Key)); {
-		case unknown != nil:
-			return out, "", unknown
-		case done == nil || done.Version != versionOfUpload(*in.UploadId) || !done.isMadeOf(*in.UploadId, value(in.MultipartUpload).Parts):
-			return out, "", err
-		case !done.block.Kept:
-			return out, "", fmt.Errorf("%w: too few members hold the object yet", client.ErrUnknown)
-		default: // across a gap the first answer may have been that chunks are missing
-			w := g.newWrite(*in.Bucket, *in.Key, nil)
-			w.version = done.Version
-			w.replyEarly(exchangeOf(ctx))
-			r, err = done, g.archive.Secure(g.ctx, done.block.Data)
+		if done, unknown := g.completed(ctx, in); done != nil || unknown != nil {
+			r, err = done, unknown
 		}
 	}
 	if errors.Is(err, archive.ErrChunkGone) {
@@ -45,12 +34,35 @@ func (g *gateway) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMu
 	} else if err != nil {
 		return out, "", err
 	}
-	if err := g.endUpload(*in.Bucket, *in.UploadId); err != nil {
+	if err = g.detached().closeUpload(*in.Bucket, *in.UploadId, anyState); err == nil {
+		err = g.detached().endUpload(*in.Bucket, *in.UploadId)
+	}
+	if err != nil {
 		g.log.Warn("an upload is complete, but is still listed; abort it", "bucket", *in.Bucket, "upload", *in.UploadId, "error", err)
 	}
 	out.Bucket, out.Key, out.ETag, out.ChecksumType = in.Bucket, unlessZero(echoed(*in.Key)), &r.ETag, &r.Checksum.Type
 	r.Checksum.show(&out)
 	return out, r.madeVersion(), nil
+}
+
+// completed returns the object, once it has made sure of that, if the same request has made it before. Otherwise it returns nil.
+func (g *gateway) completed(ctx context.Context, in *s3.CompleteMultipartUploadInput) (done *record, _ error) {
+	w := g.newWrite(*in.Bucket, *in.Key, anyState)
+	w.version = versionOfUpload(*in.UploadId)
+	err := untilUnopposed(func() error {
+		defer g.turns.take(w.name, true)()
+		err := w.look()
+		if done = nil; err != nil || w.current == nil || w.current.Version != w.version || !w.current.isMadeOf(*in.UploadId, value(in.MultipartUpload).Parts) {
+			return err
+		}
+		done = w.current
+		return g.affirm(w.name, w.revision, w.restate)
+	})
+	if done == nil || err != nil {
+		return nil, err
+	}
+	w.replyEarly(exchangeOf(ctx))
+	return done, g.archive.Secure(g.ctx, done.block.Data) // across a gap the first answer may have been that chunks are missing
 }
 
 // versionOfUpload returns the id of the version that an upload makes, however often it is completed. The front end has checked the upload's.

@@ -41,6 +41,7 @@ func (r *removal) condition() condition {
 // removeObject deletes an object, or if its bucket keeps versions, puts a marker on top.
 func (g *gateway) removeObject(bucket string, r *removal) error {
 	w := g.newWrite(bucket, *r.Key, r.condition())
+	defer g.holdBucket(bucket, false)()
 	defer g.turns.take(w.name, true)()
 	return untilUnopposed(func() error {
 		r.result = types.DeletedObject{Key: r.Key}
@@ -57,9 +58,9 @@ func (g *gateway) removeObject(bucket string, r *removal) error {
 			r.result.DeleteMarker, r.result.DeleteMarkerVersionId = new(true), new(marker.versionID())
 			return err
 		case w.revision.IsZero() && !w.gap:
-			return nil
+			return g.affirm(w.name, w.revision, w.bury)
 		}
-		return w.bury(w.revision) // even over a tombstone, which a gateway that died may have left with few members
+		return w.bury() // even over a tombstone, which a gateway that died may have left with few members
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -20,7 +21,6 @@ import (
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/wire/shelf"
-	"lanternpost.org/lanternpost/proof"
 )
 
 // partAlgorithm is the checksum of an upload's parts. One that names none gets a CRC all the same, as on S3.
@@ -39,92 +39,59 @@ func (g *gateway) CreateMultipartUpload(ctx context.Context, in s3response.Creat
 	if err != nil {
 		return out, err
 	}
-	w.reserve()
+	defer g.holdBucket(*in.Bucket, false)()
+	if _, err := g.bucket(*in.Bucket); err != nil {
+		return out, err
+	} else if err := g.blocks.MayWrite(g.ctx, w.name); err != nil {
+		return out, err
+	} else if err := w.reserve(); err != nil {
+		return out, err
+	}
 	r.Modified, r.Checksum = now(), checksum{Algorithm: in.ChecksumAlgorithm, Type: in.ChecksumType}
-	out.Bucket, out.Key, out.UploadId = *in.Bucket, echoed(*in.Key), uuid.Must(uuid.NewV7()).String() // which sorts by time
-	return out, g.putRecord(g.nameOf(uploadsOf(*in.Bucket)+out.UploadId), r, client.PutOptions{})
+	out.Bucket, out.Key = *in.Bucket, echoed(*in.Key)
+	out.UploadId, err = g.saveUpload(*in.Bucket, r)
+	return out, err
+}
+
+// saveUpload returns the id of a new upload. Under a grant with a prefix, that has the prefix's tag.
+// The stewards are asked for the prefix only when the members refuse an id.
+func (g *gateway) saveUpload(bucket string, r *record) (string, error) {
+	save := func(prefix string) (string, error) {
+		id := uuid.Must(uuid.NewV7()) // which sorts by time
+		if tag := shelf.UploadTag(prefix); prefix != "" {
+			copy(id[len(id)-len(tag):], tag)
+		}
+		return id.String(), g.putRecord(g.nameOf(uploadsOf(bucket)+id.String()), r, client.PutOptions{})
+	}
+	known := value(g.grantPrefix.Load())
+	id, refusal := save(known)
+	if !errors.Is(refusal, client.ErrForbidden) {
+		return id, refusal
+	}
+	switch prefix, err := g.blocks.GrantPrefix(g.ctx); {
+	case err != nil:
+		return "", err
+	case prefix != known:
+		g.grantPrefix.Store(&prefix)
+		id, refusal = save(prefix)
+	}
+	if errors.Is(refusal, client.ErrForbidden) && value(g.grantPrefix.Load()) != "" && !g.isSealed() {
+		refusal = fmt.Errorf("%w; such a grant covers uploads in parts only from level 8", refusal)
+	}
+	return id, refusal
 }
 
 func (*gateway) ValidateUploadID(id string) error { return backend.ValidateUUIDUploadID(id) }
 
 // upload returns one that is open.
-func (g *gateway) upload(bucket, key, id string) (*record, error) {
-	r, err := g.listedUpload(bucket, key, id)
-	if err == nil && r.Aborted {
-		return nil, s3err.GetNoSuchUploadErr(id)
-	}
-	return r, err
-}
-
-// listedUpload also returns one whose abort has begun.
-func (g *gateway) listedUpload(bucket, key, id string) (r *record, err error) {
+func (g *gateway) upload(bucket, key, id string) (r *record, err error) {
 	if err = g.ValidateUploadID(id); err == nil {
 		r, err = g.newest(g.nameOf(uploadsOf(bucket) + id))
 	}
-	if err == nil && (r == nil || r.Key != key) {
+	if err == nil && (r == nil || r.Key != key || r.Closed) {
 		return nil, s3err.GetNoSuchUploadErr(id)
 	}
 	return r, err
-}
-
-// endUpload deletes an upload's parts and then the upload, so that what a crash leaves is still listed and can be aborted.
-func (g *gateway) endUpload(bucket, id string) error {
-	parts, err := g.firstNames(partsOf(id), "", maxParts)
-	if err != nil {
-		return err
-	}
-	err = each(len(parts), func(i int) error {
-		_, err := g.blocks.Delete(g.lasting, parts[i].name, client.PutOptions{})
-		return err
-	})
-	if err == nil {
-		_, err = g.blocks.Delete(g.lasting, g.nameOf(uploadsOf(bucket)+id), client.PutOptions{})
-	}
-	return err
-}
-
-func (g *gateway) AbortMultipartUpload(ctx context.Context, in *s3.AbortMultipartUploadInput) (err error) {
-	defer g.translate(&err)
-	g, name := g.serving(ctx), g.nameOf(uploadsOf(*in.Bucket)+*in.UploadId)
-	err = untilUnopposed(func() error {
-		defer g.turns.take(name, true)()
-		r, err := g.listedUpload(*in.Bucket, *in.Key, *in.UploadId)
-		if err != nil || r.Aborted {
-			return err
-		} else if in.IfMatchInitiatedTime != nil && in.IfMatchInitiatedTime.Unix() != r.Modified.Unix() {
-			return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatchInitiatedTime)
-		}
-		r.Aborted = true
-		return g.putRecord(name, r, client.PutOptions{IfRevision: r.block.Revision, MakesRoom: true})
-	})
-	if err != nil {
-		return err
-	}
-	completed, err := g.fence(*in.Bucket, *in.Key, versionOfUpload(*in.UploadId))
-	if err == nil {
-		err = g.endUpload(*in.Bucket, *in.UploadId)
-	}
-	if err == nil && completed {
-		return s3err.GetNoSuchUploadErr(*in.UploadId)
-	}
-	return err
-}
-
-// fence saves an object again as it is, so that a completion under way has to look at its upload anew. It reports whether one has made a version already.
-func (g *gateway) fence(bucket, key string, version archive.VersionID) (made bool, _ error) {
-	w := g.newWrite(bucket, key, func(*record) error { return nil })
-	defer g.turns.take(w.name, true)()
-	err := untilUnopposed(func() error {
-		if err := w.look(); err != nil {
-			return err
-		} else if w.current == nil {
-			return w.bury(proof.Revision{})
-		} else if made = w.current.Version == version; made {
-			return nil
-		}
-		return g.repeat(w.name, w.current, client.PutOptions{MakesRoom: true})
-	})
-	return made, err
 }
 
 // putPart stores a part. The checksum that it returns is the one to show.
@@ -155,14 +122,15 @@ func (g *gateway) putPart(bucket, key, id string, number int32, b body) (*record
 		return nil, checksum{}, err
 	} else if err := g.enrolPart(bucket, key, id, number); err != nil {
 		return nil, checksum{}, err
-	} else if err := g.commitRecord(part, archive.Commit{Name: g.partName(id, number), Provisional: true}); err != nil {
-		return nil, checksum{}, err // if it stays, it may be a retry's by now, and a completion confirms its chunks in any case
 	}
-	_, err = g.upload(bucket, key, id)
+	// A part whose write has failed may be there all the same, and its client may have gone. If it stays, it may be a retry's by now,
+	// and a completion confirms its chunks in any case.
+	failed := g.commitRecord(part, archive.Commit{Name: g.partName(id, number), Provisional: true})
+	_, err = g.detached().upload(bucket, key, id)
 	if _, ended := errors.AsType[s3err.NoSuchUploadError](err); ended { // so nothing else will delete the part
 		_, _ = g.blocks.Delete(g.lasting, g.partName(id, number), client.PutOptions{})
 	}
-	return part, shown(), err
+	return part, shown(), cmp.Or(err, failed)
 }
 
 // enrolPart sees to it that a sweep finds a part, whatever a listing shows.

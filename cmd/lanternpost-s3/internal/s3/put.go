@@ -15,6 +15,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -52,6 +53,11 @@ func (g *gateway) store(name string, b body, r *record) (err error) {
 	} else if err := refuseSecret(r.Key, &b); err != nil {
 		return err
 	}
+	if b.isPart || value(b.length) > archive.MaxInlineBytes { // any grant may store chunks, which no name would lead to
+		if err := g.blocks.MayWrite(g.ctx, name); err != nil {
+			return err
+		}
+	}
 	end, err := g.room.admit(g.ctx, value(b.length))
 	if err != nil {
 		return err
@@ -75,14 +81,16 @@ func (g *gateway) store(name string, b body, r *record) (err error) {
 // put stores a body, and commits it.
 func (w *write) put(b body, r *record) (err error) {
 	if value(b.length) > proof.MaxBlockBytes {
-		w.reserve()
+		if err := w.reserve(); err != nil {
+			return err
+		}
 	}
 	b.sum.Algorithm = cmp.Or(b.sum.Algorithm, types.ChecksumAlgorithmCrc64nvme)
 	if err = w.store(w.name, b, r); err == nil {
 		err = w.commit(r, true)
 	}
 	if err != nil && r.content.HasChunks() {
-		w.reserve()
+		_ = w.reserve() // the request has failed in any case
 	}
 	return err
 }

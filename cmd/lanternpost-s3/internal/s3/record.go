@@ -32,7 +32,7 @@ type record struct {
 	ETag     string   `json:"etag,omitempty"`
 	Checksum checksum `json:"checksum,omitzero"`
 	Parts    runs     `json:"parts,omitempty"`
-	Aborted  bool     `json:"aborted,omitempty"` // an upload that can no longer be completed
+	Closed   bool     `json:"aborted,omitempty"` // an upload that takes no more parts, and can no longer be completed
 
 	Headers  map[string][]byte `json:"headers,omitempty"` // by the names of headerFields; a header need not be UTF-8
 	Metadata map[string][]byte `json:"metadata,omitempty"`

@@ -22,6 +22,9 @@ const (
 	recountWait = 20 * time.Second
 	// Large uploads leave one part in spareShare of the quota, up to maxSpareBytes, so that a tool can still write its lock.
 	spareShare, maxSpareBytes = 50, 64 << 20
+	// An upload that would take over one part in doubtShare of what is left waits for a count that is newer than itself, since other
+	// writers may just have taken that room. A smaller one does not, or every part and every pack would wait for seconds.
+	doubtShare = 10
 )
 
 // A room admits large uploads only if they fit in the quota. One that failed half way would keep its space for the whole retention.
@@ -45,16 +48,16 @@ func (r *room) admit(ctx context.Context, bytes int64) (end func(), _ error) {
 		return func() {}, nil
 	}
 	for began := time.Now(); ; time.Sleep(usageLife / 4) {
-		if end, err := r.try(ctx, bytes); end != nil || err != nil {
+		if end, err := r.try(ctx, bytes, began); end != nil || err != nil {
 			return end, err
-		} else if ctx.Err() != nil || time.Since(began) > recountWait {
+		} else if ctx.Err() != nil || time.Since(began) > recountWait+usageLife {
 			return nil, s3err.APIError{Code: "SlowDown", Description: "Other uploads may take all that is left of the quota. Try again when they have ended.", HTTPStatusCode: http.StatusServiceUnavailable}
 		}
 	}
 }
 
 // try returns neither result if the answer depends on uploads that the stewards have yet to count.
-func (r *room) try(ctx context.Context, bytes int64) (end func(), _ error) {
+func (r *room) try(ctx context.Context, bytes int64, began time.Time) (end func(), _ error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if time.Since(r.askedAt) > usageLife {
@@ -72,7 +75,7 @@ func (r *room) try(ctx context.Context, bytes int64) (end func(), _ error) {
 		for _, a := range r.uncounted {
 			left -= a.bytes
 		}
-		if bytes > left {
+		if bytes > left || bytes > left/doubtShare && u.AsOf.Before(began) && time.Since(began) < recountWait {
 			return nil, nil
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/versity/versitygw/auth"
@@ -68,13 +69,15 @@ type shared struct {
 	blocks  bounded
 	archive *archive.Archive
 
-	buckets     *recent.Map[string, *bucket]
-	shelved     *recent.Map[string, string] // names, by their stems
-	enrolled    *recent.Map[string, bool]   // the parts that are known to be in their objects' rosters
-	bucketReads singleflight.Group
-	records     *recent.Cache[revisionOf, *record] // without their content
-	turns       turns
-	room        room
+	buckets       *recent.Map[string, *bucket]
+	shelved       *recent.Map[string, string] // names, by their stems
+	enrolled      *recent.Map[string, bool]   // the parts that are known to be in their objects' rosters
+	grantPrefix   atomic.Pointer[string]      // as the stewards last gave it
+	bucketReads   singleflight.Group
+	bucketChanges atomic.Uint64                      // counts this gateway's writes to any bucket's settings
+	records       *recent.Cache[revisionOf, *record] // without their content
+	turns         turns
+	room          room
 }
 
 // Serve serves a client's collection until ctx ends. It tells listening the addresses once it has them.
@@ -107,6 +110,9 @@ func Serve(ctx context.Context, c *client.Client, timeout time.Duration, keys ho
 		return server.ShutDown()
 	}
 }
+
+// detached returns the gateway for calls that go on whether or not a client waits.
+func (g *gateway) detached() *gateway { return &gateway{shared: g.shared, ctx: g.lasting} }
 
 func (*gateway) String() string             { return "Lanternpost" }
 func (*gateway) StoresDotSegmentKeys() bool { return true }

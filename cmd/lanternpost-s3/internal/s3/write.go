@@ -39,6 +39,7 @@ type write struct {
 	bucketName, name string
 	version          archive.VersionID // that it will make
 	condition        condition
+	sealed           bool // the network is known to be at level 8, so that a write may go without a condition
 	// stillWanted, if set, is asked after each read of the object, and the write is then made only on top of that.
 	stillWanted func() error
 
@@ -57,7 +58,7 @@ func checkKey(key string) error {
 }
 
 func (g *gateway) newWrite(bucket, key string, c condition) *write {
-	return &write{gateway: g, bucketName: bucket, name: g.objectName(bucket, key), version: randomID(), condition: c}
+	return &write{gateway: g, bucketName: bucket, name: g.objectName(bucket, key), version: randomID(), condition: c, sealed: g.isSealed()}
 }
 
 // beginWrite reads the object, and fails if the condition does not hold, so that no body is stored in vain.
@@ -94,21 +95,27 @@ func (w *write) look() (unknown error) {
 }
 
 // reserve leaves a tombstone under a name that has no revision. That tells a sweep whose the chunks are, if the write never ends.
-func (w *write) reserve() {
-	if w.revision.IsZero() && !w.gap {
-		defer w.turns.take(w.name, true)()
-		if b, err := w.blocks.Delete(w.lasting, w.name, client.PutOptions{IfUnwritten: true}); err == nil {
-			w.revision, w.reserved = b.Revision, b.Revision
-		}
+func (w *write) reserve() error {
+	if !w.revision.IsZero() || w.gap {
+		return nil
 	}
+	defer w.turns.take(w.name, true)()
+	b, err := w.blocks.Fence(w.lasting, w.name, client.PutOptions{IfUnwritten: true})
+	if err == nil {
+		w.revision, w.reserved = b.Revision, b.Revision
+	} else if !errors.Is(err, client.ErrConflict) { // another's revision does as well
+		return err
+	}
+	return nil
 }
 
 func (w *write) isExclusive(r *record) bool {
-	return w.condition != nil || w.stillWanted != nil || r.content.HasChunks()
+	return !w.sealed || w.condition != nil || w.stillWanted != nil || r.content.HasChunks()
 }
 
 // commit makes r the newest version. Uploaded says that all its chunks have been sent since the write began.
 func (w *write) commit(r *record, uploaded bool) error {
+	defer w.holdBucket(w.bucketName, false)()
 	defer w.turns.take(w.name, w.isExclusive(r))()
 	first := true
 	return untilUnopposed(func() error {
@@ -179,10 +186,23 @@ func (g *gateway) deleteBlock(name string, o client.PutOptions) error {
 	return inTime(g.blocks.Delete(g.ctx, name, o))
 }
 
-// bury saves a tombstone, on condition that nothing has been written since the object was read.
-func (w *write) bury(pruneThrough proof.Revision) error {
+// fenceBlock saves a tombstone that is no order.
+func (g *gateway) fenceBlock(name string, o client.PutOptions) error {
+	o.Approve = g.isAwaited
+	return inTime(g.blocks.Fence(g.ctx, name, o))
+}
+
+// ifUnchanged is the condition that nothing has been written since the object was read.
+func (w *write) ifUnchanged() client.PutOptions {
 	unwritten := w.revision.IsZero()
-	return w.deleteBlock(w.name, client.PutOptions{IfRevision: w.revision, IfAbsent: unwritten, IfUnwritten: unwritten && !w.gap, AcrossGap: w.gap, PruneThrough: pruneThrough})
+	return client.PutOptions{IfRevision: w.revision, IfAbsent: unwritten, IfUnwritten: unwritten && !w.gap, AcrossGap: w.gap}
+}
+
+// bury deletes the object as it was read.
+func (w *write) bury() error {
+	o := w.ifUnchanged()
+	o.PruneThrough = w.revision
+	return w.deleteBlock(w.name, o)
 }
 
 // repeat saves the current version again, as it now is in r, on top of the revision that it was read from. That one names the same chunks.
