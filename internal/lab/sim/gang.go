@@ -237,7 +237,7 @@ func (g *gang) overhearRequest(from proof.Key, request wire.Message) {
 		g.asked = append(g.asked, kind)
 	}
 	switch request.(type) {
-	case *wire.Propose, *wire.Publish, *wire.Reserve, *wire.Clearance:
+	case *wire.Propose, *wire.Publish, *wire.Reserve, *wire.Clearance, *wire.Recall, *wire.Seal:
 		g.requests = append(g.requests, request)
 	}
 	if r, ok := request.(*wire.Publish); ok && g.hoarded(r.Proof.Proposal.Ref()) == nil {

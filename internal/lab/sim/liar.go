@@ -85,6 +85,12 @@ func (l *liar) lie(from proof.Key, request wire.Message) wire.Message {
 		return pick(l.world, &wire.Failure{Reason: wire.ErrMissing}, &wire.Failure{Reason: wire.ErrBusy})
 	case *wire.Reserve:
 		return l.promise(r.Reservation.Block())
+	case *wire.Seal:
+		return &wire.Proofs{Standing: l.flatter(from, r.Newest.Proposal.Block()), Proofs: []proof.Proof{r.Newest}}
+	case *wire.Recall:
+		return &wire.Recalled{Standing: l.flatter(from, r.Bid.Block()), Superseded: true}
+	case *wire.AskErasure:
+		return &wire.Erasure{Standing: l.flatter(from, r.Newest.Proposal.Block())}
 	case *wire.Propose:
 		return &wire.Vote{Signature: l.Member.VotingKey.Sign(proof.VoteDigest(r.Proposal.Hash()))}
 	case *wire.Publish:

@@ -24,7 +24,7 @@ func (f *forfeit) Code(c *codec.Coder) {
 // It writes no record: any that a replay brings back can expire again.
 func (s *Store) Expire(ref proof.Ref) error {
 	return s.update(func() error {
-		if r := s.pending(ref); r.exists() && ref.Revision.Term > s.doubtedTerm() && s.head(ref.Block).newest.Revision.After(ref.Revision) {
+		if r := s.pending(ref); r.exists() && ref.Revision.Term > s.doubtedTerm() && s.head(ref.Block).newest.Revision.After(ref.Revision) && !s.isBegunErasure(r) {
 			s.change(func() {
 				s.editRow(ref, false, r, row{})
 				s.charge(ref, r.size)

@@ -96,7 +96,7 @@ func (s *Store) queue(ks keyspace, length *int64, after proof.Ref, limit int) ([
 }
 
 // Pendings returns the pending proposals in prefix that come after a ref, in the order of Scan,
-// if they are of a term before the given one, and above their block's newest proof.
+// if they are of a term before the given one, and are above their block's newest proof or [Store.MayYetErase].
 func (s *Store) Pendings(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) ([]proof.Proposal, error) {
 list:
 	for {
@@ -192,14 +192,14 @@ func (s *Store) pendingRefs(prefix proof.Prefix, after proof.Ref, before proof.T
 func (s *Store) somePendingRefs(prefix proof.Prefix, after proof.Ref, before proof.Term, limit int) (refs []proof.Ref, last proof.Ref, more bool) {
 	var newest proof.Revision
 	seen := 0
-	for ref := range s.rows(from(pendingSpace.within(prefix), successor(pendingSpace.refKey(after)))) {
+	for ref, r := range s.rows(from(pendingSpace.within(prefix), successor(pendingSpace.refKey(after)))) {
 		if full := len(refs) > 0 && len(refs) == limit; full || seen == pageKeys {
 			return refs, last, !full
 		}
 		if seen++; ref.Block != last.Block {
 			newest = s.head(ref.Block).newest.Revision
 		}
-		if last = ref; ref.Revision.Term < before && ref.Revision.After(newest) {
+		if last = ref; ref.Revision.Term < before && (ref.Revision.After(newest) || s.isBegunErasure(r)) {
 			refs = append(refs, ref)
 		}
 	}

@@ -30,6 +30,9 @@ type Sweep struct {
 	Rewrite func(name string, change proof.Change, from proof.Revision, edit func([]byte) ([]byte, error)) error
 	Judged  proof.Revision // Cancel sets it to the newest that it has found
 
+	// BegunErasure, if set, is [quorum.Client.BegunErasure].
+	BegunErasure func(name string, erased proof.Revision) (proof.Revision, error)
+
 	scaffolds []string           // of Only
 	doubted   map[[2]string]bool // by name and reason
 	lagging   bool               // members have refused an erasure that will be due for them in a moment

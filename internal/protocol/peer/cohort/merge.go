@@ -325,7 +325,7 @@ func (h *handover) carry(s *source) {
 func (h *handover) nextBatch(s *source) (refs []proof.Ref, err error) {
 	for total := 0; len(s.queue) > 0 && len(refs) < wire.MaxBlocks && err == nil; s.queue = s.queue[1:] {
 		switch p := &s.queue[0]; {
-		case h.overtaken(p):
+		case h.overtaken(p) && !h.lacksErasure(p):
 		case p.Size == 0:
 			err = h.keep(p, nil)
 		case s.partial.completes(p):
@@ -350,4 +350,13 @@ func (h *handover) overtaken(p *proof.Proposal) bool {
 	}
 	held, _ := h.Store.Holds(p.Ref())
 	return held
+}
+
+// lacksErasure reports whether p may yet erase, and is not here. It is then carried over even if it has been superseded, for [wire.AskErasure].
+func (h *handover) lacksErasure(p *proof.Proposal) bool {
+	if begun, err := h.Store.MayYetErase(p); !begun && err == nil {
+		return false
+	}
+	_, err := h.Store.Proposal(p.Ref())
+	return err != nil
 }
