@@ -59,7 +59,7 @@ func (r *restorer) extrasIn(dir, top string) (extras []extra) {
 			if top != "" { // the other folders have been swept
 				removeIfAbandoned(r.root, at)
 			}
-		case isHome && home.Keeps(item.Name()):
+		case isHome && home.Keeps(item.Name()), x.isDir && home.IsHome(filepath.Join(r.target, at)):
 			r.leave(at, errHome)
 		case x.isDir && r.isMounted(at):
 			r.leave(at, errMounted)

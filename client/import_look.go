@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lanternpost.org/lanternpost/internal/protocol/common/given"
 	"lanternpost.org/lanternpost/internal/protocol/common/retention"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -125,7 +126,7 @@ func (m *importer) withoutRepeats(log []*Block) (writes []*Block) {
 		}
 		isFence := p.IsOrder()
 		if retention.IsDisowned(p.ID) {
-			isFence = !drops(&p.Change) // or it may be another import's copy of a later order
+			isFence = !given.Drops(&p.Change) // or it may be another import's copy of a later order
 		}
 		if !repeats || !isFence || p.Cancels || m.isCopy(b) || m.isStrangersCopy(b) {
 			writes = append(writes, b)
