@@ -26,9 +26,11 @@ type diskTree struct {
 	lone, alias string
 	own         *Entry // the top's permissions and time, unless it is a lone file
 	skipsDrafts bool   // it leaves out what a restore has left, which earlier releases stored
+	isCopy      bool   // it is read for bytes that are already published, so it may be unfinished
 
 	// These are filled by measure.
 	unkept unkeptFinder
+	mounts string // see origin
 	roll   rollCall
 	drafts map[string]string // by their stems
 
@@ -131,6 +133,9 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 		at := path.Join(dir, name)
 		info, unseen := in.Lstat(name)
 		if t.skipsDrafts && markerPattern.MatchString(name) { // whatever is excluded
+			if t.isCopy {
+				continue
+			}
 			return errUnfinished(t.onDisk(at))
 		} else if out, err := t.excludes(at, at, info); err != nil {
 			return err
@@ -189,8 +194,11 @@ func (t *diskTree) measure(ctx context.Context, known *stamps) (total Counts, er
 	mapped := new(mappings)
 	defer mapped.close()
 	var unwatched error // it may pass, so bad input further on comes before it
+	top := t.lookAbove()
 	err = t.walk(func(in *os.Root, info fs.FileInfo, at string) error {
-		t.unkept.look(in.Name()+"/"+info.Name(), info, at)
+		if t.unkept.look(in.Name()+"/"+info.Name(), info, at); info.IsDir() {
+			t.lookForDisk(filepath.Join(top, at))
+		}
 		if info.IsDir() || info.Mode().Type() == fs.ModeSymlink {
 			total.FoldersAndLinks++
 		}
@@ -199,7 +207,7 @@ func (t *diskTree) measure(ctx context.Context, known *stamps) (total Counts, er
 		}
 		t.roll.enter(at)
 		total.add(Entry{Size: info.Size()}, 1)
-		if known.file(at, info) != nil {
+		if known.file(in, at, info) != nil {
 			return cmp.Or(refuseSecret(info.Name(), at, nil), context.Cause(ctx))
 		}
 		file, _, err := openToAdd(in, info.Name(), at)
@@ -256,7 +264,7 @@ func (t *diskTree) copyTo(ctx context.Context, w *treeWriter, o AddOptions) erro
 		switch info.Mode().Type() {
 		case 0:
 			t.roll.call(at)
-			if stamp := w.stamps.file(at, info); stamp != nil {
+			if stamp := w.stamps.file(in, at, info); stamp != nil {
 				e.Size = info.Size()
 				err = w.addStamped(&e, stamp)
 			} else {
@@ -322,7 +330,7 @@ func copyFile(ctx context.Context, w *treeWriter, in *os.Root, name string, e *E
 	}
 	stampable, err := confirmContent(ctx, file, e, mapped)
 	if stampable {
-		w.stamps.note(stamp{Key: sortKey(e.Path), SHA256: e.SHA256, Chunks: w.cut}, stateOf(before))
+		w.stamps.note(stamp{Key: sortKey(e.Path), SHA256: e.SHA256, Chunks: w.cut}, w.stamps.stateOf(in, before))
 	}
 	return err
 }

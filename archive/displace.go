@@ -43,7 +43,7 @@ func (r *restorer) replace(draft string, e Entry) error {
 // clear removes a file or link that stands where a folder is to be, or that the revision does not have.
 func (r *restorer) clear(at string) error {
 	if r.Overwrite {
-		return r.alter(at, func() error { return r.root.Remove(at) })
+		return r.discard(at, func() error { return r.root.Remove(at) })
 	}
 	err := r.unlessProtected(at, func() error { return nil }) // so that a key or an alias is named for what it is
 	if err == nil {
@@ -73,7 +73,7 @@ func (r *restorer) displace(e Entry, draft string) error {
 	g := unguarded
 	var file *os.File
 	if before.Mode().IsRegular() {
-		if file, _, err = openFile(r.root, e.Path); err == nil {
+		if file, err = r.open(e.Path); err == nil {
 			defer file.Close()
 			_ = system.TryLock(file.Fd()) // or another restore might take it for an abandoned draft
 			g = excludeWriters(file, before)
@@ -89,12 +89,11 @@ func (r *restorer) displace(e Entry, draft string) error {
 	}
 	beforeMove(e.Path)
 	aside := cmp.Or(draft, draftName(e.Path))
-	err = r.alter(e.Path, func() error {
-		if draft == "" {
-			return r.root.Rename(e.Path, aside)
-		}
-		return exchange(r.root, draft, e.Path)
-	})
+	if draft == "" {
+		err = r.discard(e.Path, func() error { return r.root.Rename(e.Path, aside) })
+	} else {
+		err = r.alter(e.Path, func() error { return exchange(r.root, draft, e.Path) })
+	}
 	if err != nil {
 		return err
 	}

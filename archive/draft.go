@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lanternpost.org/lanternpost/internal/base/system"
 )
 
@@ -23,8 +25,8 @@ import (
 // Its maker holds a lock on a draft of a file, so one that is not locked was left by a restore that was killed.
 var draftPattern = regexp.MustCompile(`^\.lanternpost-[0-9a-f]{24}é?$`)
 
-// linkDraftLife is far longer than the moment for which a living restore has the draft of a link.
-const linkDraftLife = time.Minute
+// draftLife is far longer than a living restore leaves a draft untouched, unless the network stalls. It then fails, and can be run again.
+const draftLife = time.Minute
 
 // draftStemBytes is the length of the part of a draft's last name that says which file it is for.
 const draftStemBytes = len(".lanternpost-") + 8
@@ -123,19 +125,34 @@ func eachName(open func(string) (*os.File, error), dir string, visit func(name s
 	}
 }
 
+// probeLock returns [system.ErrHeld] if a file is locked, nil if it is not, and another error if that cannot be found out.
+// It asks for a shared lock, since NFS gives no other to a reader.
+func probeLock(root *os.Root, name string) error {
+	file, err := root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err = flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB); err == unix.EWOULDBLOCK {
+		return system.ErrHeld
+	}
+	return err
+}
+
+// flock is replaced by tests.
+var flock = unix.Flock
+
+// removeIfAbandoned goes by a draft's lock. Only where none can be asked for does it go by the time of the draft's last change.
 func removeIfAbandoned(root *os.Root, draft string) {
 	info, err := root.Lstat(draft)
+	var s unix.Stat_t
 	switch {
 	case err != nil:
-	case info.Mode().Type() == fs.ModeSymlink && time.Since(info.ModTime()) > linkDraftLife:
+	case info.Mode().Type() == fs.ModeSymlink && time.Since(info.ModTime()) > draftLife:
 		root.Remove(draft)
 	case info.Mode().IsRegular():
-		file, err := root.OpenFile(draft, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-		if err != nil {
-			return
-		}
-		defer file.Close()
-		if system.TryLock(file.Fd()) == nil {
+		err := probeLock(root, draft)
+		if err == nil || err != system.ErrHeld && unix.Lstat(root.Name()+"/"+draft, &s) == nil && time.Since(time.Unix(s.Ctim.Unix())) > draftLife {
 			root.Remove(draft)
 		}
 	}

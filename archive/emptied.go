@@ -45,20 +45,20 @@ type shortfall struct {
 	last  *Folder
 	gone  []Entry          // the files that the tree neither has nor excludes
 	keeps map[pathKey]bool // the folders that still have one of their files as it was, at any depth
+	bare  []string         // the folders whose disks have gone, so that nothing in them is kept
 
 	unfinished error // that a restore into the tree has stopped half way
 }
 
 // checkEmptied returns an [EmptiedError] unless every such folder is among those to remove.
-// Source is the folder on disk from which the name was last added, if that is known.
-func (a *Archive) checkEmptied(ctx context.Context, name string, b base, t *diskTree, source string, remove []string) error {
+func (a *Archive) checkEmptied(ctx context.Context, name string, b base, t *diskTree, source origin, remove []string) error {
 	if !b.holds.IsFolder || t.lone != "" {
 		return nil
 	}
 	hurried, _ := Hurry(ctx)
 	hurried, cancel := context.WithCancel(hurried)
 	defer cancel()
-	s := &shortfall{tree: t, last: &Folder{Manifest: b.folder, archive: a}, keeps: make(map[pathKey]bool)}
+	s := &shortfall{tree: t, last: &Folder{Manifest: b.folder, archive: a}, keeps: make(map[pathKey]bool), bare: t.unmounted(source.mounts)}
 	if unread := s.find(hurried); ctx.Err() != nil {
 		return context.Cause(ctx)
 	} else if unread != nil {
@@ -78,7 +78,7 @@ func (a *Archive) checkEmptied(ctx context.Context, name string, b base, t *disk
 		}
 	}
 	s.excuse(func(e Entry) bool {
-		return slices.ContainsFunc(remove, func(dir string) bool { return isBelow(e.Path, dir) }) || parent(e.Path) == "" && isStillIn(source, e)
+		return slices.ContainsFunc(remove, func(dir string) bool { return isBelow(e.Path, dir) }) || parent(e.Path) == "" && isStillIn(source.dir, e)
 	})
 	if len(s.gone) > 0 {
 		if err := s.findByContent(hurried); err != nil {
@@ -136,24 +136,6 @@ func looksAs(e Entry, info fs.FileInfo) bool {
 	return e.Kind == File && info.Size() == e.Size && info.ModTime().Equal(e.Modified)
 }
 
-// sourceSuffix ends the name of the file beside [AddOptions.Stamps] that has the folder from which the name was last added.
-const sourceSuffix = ".source"
-
-// lastSource returns nothing if that is not known, which can only get more trees refused.
-func lastSource(stamps string) string {
-	if stamps == "" {
-		return ""
-	}
-	dir, _ := os.ReadFile(stamps + sourceSuffix)
-	return string(dir)
-}
-
-func (t *diskTree) noteAsSource(stamps string) {
-	if dir, err := filepath.Abs(t.root.Name()); stamps != "" && err == nil && os.MkdirAll(filepath.Dir(stamps), 0o700) == nil {
-		_ = os.WriteFile(stamps+sourceSuffix, []byte(dir), 0o600) // see lastSource
-	}
-}
-
 // isBelow reports whether a stored path is a folder's, or lies below that.
 func isBelow(at, dir string) bool { return dir == "" || strings.HasPrefix(at+"/", dir+"/") }
 
@@ -172,6 +154,9 @@ func removals(given []string) (dirs []string, _ error) {
 }
 
 func (s *shortfall) keep(dir string) {
+	if slices.ContainsFunc(s.bare, func(point string) bool { return isBelow(dir, point) }) {
+		return
+	}
 	for ; !s.keeps[keyOf(dir)]; dir = parent(dir) {
 		s.keeps[keyOf(dir)] = true
 	}
@@ -224,7 +209,9 @@ type likeness struct {
 
 func likenessOf(e Entry) likeness { return likeness{e.Size, e.SHA256, e.Target} }
 
-// likenessAt returns one that no entry has for what cannot be read.
+// unreadable is the likeness of what cannot be read. No entry has it.
+var unreadable = likeness{size: -1}
+
 func likenessAt(in *os.Root, name string, info fs.FileInfo) likeness {
 	if target, err := in.Readlink(name); err == nil {
 		return likeness{target: target}
@@ -237,7 +224,7 @@ func likenessAt(in *os.Root, name string, info fs.FileInfo) likeness {
 			}
 		}
 	}
-	return likeness{size: -1}
+	return unreadable
 }
 
 // findByContent looks for files that have only another time, and for those that have moved. An empty one may be a marker, and proves nothing.

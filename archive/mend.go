@@ -133,14 +133,26 @@ func (m *mender) folder(f *Folder, places []string, plights map[string]plight) e
 			m.space = files[0].content.Space
 			_ = m.content(tree, files)
 		}
-		if m.space = f.space; lacksPages { // a page has times and permissions too, so only the whole tree can give it
-			if all := newTreeWriter(m.save); tree.copyTo(m.uploads.ctx, all, AddOptions{}) == nil {
-				_, _ = all.finish()
-			}
+		if m.space = f.space; lacksPages {
+			m.index(tree)
 		}
 		tree.root.Close()
 	}
 	return context.Cause(m.uploads.ctx)
+}
+
+// index makes a folder's pages. A page has times and permissions too, so only the whole tree can give it.
+func (m *mender) index(tree *diskTree) {
+	again := false // with the drafts, as earlier releases stored them
+	tree.isCopy, tree.metDraft = true, func(string) { again = true }
+	for _, tree.skipsDrafts = range []bool{true, false} {
+		if all := newTreeWriter(m.save); tree.copyTo(m.uploads.ctx, all, AddOptions{}) == nil {
+			_, _ = all.finish()
+		}
+		if !again || len(m.wanted) == 0 {
+			return
+		}
+	}
 }
 
 // content makes the chunks of one large file, or the pack of some small ones.

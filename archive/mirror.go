@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,7 +56,8 @@ func (r *restorer) extrasIn(dir, top string) (extras []extra) {
 			if kind == Dir && x.isDir {
 				extras = append(extras, r.extrasIn(at, "")...)
 			}
-		case (draftPattern.MatchString(item.Name()) || markerPattern.MatchString(item.Name())) && !x.isDir:
+		case isMarker(item):
+		case draftPattern.MatchString(item.Name()) && !x.isDir:
 			if top != "" { // the other folders have been swept
 				removeIfAbandoned(r.root, at)
 			}
@@ -186,13 +188,14 @@ func (r *restorer) hasOnlyFolders(dir string) bool {
 	list, err := readDir(r.root.FS(), dir)
 	return err == nil && !slices.ContainsFunc(list, func(item fs.DirEntry) bool {
 		at := path.Join(dir, item.Name())
-		return !item.IsDir() || slices.Contains(r.left, at) || !r.hasOnlyFolders(at)
+		return !isMarker(item) && (!item.IsDir() || slices.Contains(r.left, at) || !r.hasOnlyFolders(at))
 	})
 }
 
 // removeFolder removes an empty folder, and never a file that has taken its place.
 func (r *restorer) removeFolder(at string) error {
-	return r.alter(at, func() error {
+	r.dropLoneMarkers(at)
+	return r.discard(at, func() error {
 		dir, err := r.root.Open(path.Dir(at))
 		if err != nil {
 			return err
@@ -200,4 +203,24 @@ func (r *restorer) removeFolder(at string) error {
 		defer dir.Close()
 		return os.NewSyscallError("rmdir", unix.Unlinkat(int(dir.Fd()), path.Base(at), unix.AT_REMOVEDIR))
 	})
+}
+
+// confirmMirror reads the target once more, and reports whether it matches the revision. It is called while the folders can still be entered.
+func (r *restorer) confirmMirror(ctx context.Context) bool {
+	for _, at := range r.shut {
+		defer r.letRead(at)()
+	}
+	err := compare(r.folder.source(ctx), &r.folder.Manifest, r.root.Name())
+	if m, differs := errors.AsType[*Mismatch](err); differs {
+		m.Differences = slices.DeleteFunc(m.Differences, func(d Difference) bool {
+			return d.Change == Added && markerPattern.MatchString(path.Base(d.Path))
+		})
+		if err = nil; len(m.Differences) > 0 {
+			err = fmt.Errorf("%s does not match the folder after the sync: %v", r.root.Name(), m) // not wrapped: no proof is at fault
+		}
+	}
+	if err != nil {
+		r.mention(err)
+	}
+	return err == nil
 }

@@ -110,10 +110,13 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	if len(r.kept.Paths) > 0 {
 		r.kept.Paths, r.missed = sortedSet(r.kept.Paths), append(r.missed, &r.kept)
 	}
-	if !errors.Is(err, ErrFormat) {
-		r.settleMarker(err == nil && r.misses == 0 && r.kept.Unknown == nil)
-	} else {
-		clear(r.markers)
+	if err == nil && !r.unlisted && !errors.Is(context.Cause(r.network), errNetworkGone) { // or else their files may not have had their turn
+		r.dropLeftovers()
+	}
+	if err == nil && r.misses == 0 && r.kept.Unknown == nil {
+		r.unmark(o.Sync && len(r.missed) == 0 && r.confirmMirror(ctx))
+	} else if !errors.Is(err, ErrFormat) {
+		r.leaveMarker()
 	}
 	defer r.marker.Close()
 	if err != nil {
@@ -124,9 +127,6 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		r.finishDirs(r.top)
 		return errors.Join(append(r.missed, err)...)
 	}
-	if !r.unlisted && !errors.Is(context.Cause(r.network), errNetworkGone) { // or else their files may not have had their turn
-		r.dropLeftovers()
-	}
 	r.finishDirs(r.top)
 	if r.unset > 0 {
 		r.missed = append(r.missed, fmt.Errorf("%d files or folders are in place, but could not be given their permissions or times: %w", r.unset, r.firstUnset))
@@ -135,12 +135,6 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		return fmt.Errorf("%w\n%w, and %d files or folders are missing", errors.Join(r.missed...), errNetworkGone, r.misses)
 	} else if r.misses > 0 {
 		return fmt.Errorf("%w\n%d files or folders could not be had or put in place, and the rest are restored", errors.Join(r.missed...), r.misses)
-	} else if o.Sync && len(r.missed) == 0 {
-		if err := compare(f.source(ctx), &f.Manifest, dir); errors.Is(err, ErrMismatch) {
-			return fmt.Errorf("%s does not match the folder after the sync: %v", dir, err) // not wrapped: no proof is at fault
-		} else if err != nil {
-			return err
-		}
 	}
 	return errors.Join(r.missed...)
 }
@@ -179,9 +173,13 @@ type restorer struct {
 
 	probed, normalizing bool // whether the disk has been asked if it ignores how accents are written, and what it said
 
-	naming sync.Mutex   // held by unlessProtected
-	marker *os.File     // guarded by naming; nil until something has changed
-	room   sync.RWMutex // held by withRoom
+	naming     sync.Mutex // held by unlessProtected
+	marker     *os.File   // guarded by naming; nil until something has changed
+	markerPath string
+	room       sync.RWMutex // held by withRoom
+
+	retired map[string][]string // the markers that are to go, by their folders
+	shut    []string            // the files that their owner may not read, but only for Sync
 
 	network  context.Context // for every fetch; it ends once nothing answers, so that the rest is named without waiting
 	hangUp   context.CancelCauseFunc
@@ -194,7 +192,7 @@ type restorer struct {
 	spare       map[string]*local // what may go, as it was when that was found out
 	kept        KeptError
 	leftovers   map[string][]string // abandoned drafts, by their stem
-	markers     map[string][]string // those that this restore stands in for, and its own, by their folders
+	markers     []string            // that it has come across
 	missed      []error
 	misses      int // also those that are not in missed
 	missedBytes int
@@ -227,7 +225,7 @@ func (d *enteredDir) path() string {
 // finishDirs comes last: writing in a folder changes its time, and it may be read-only. With no top, the target stays as it is.
 func (r *restorer) finishDirs(top *enteredDir) {
 	finish := func(path string, d *enteredDir) {
-		r.dropMarkers(path)
+		r.dropMarkers(r.retired[path])
 		dir, err := r.root.Open(path)
 		if err == nil {
 			if d != nil && d.found {
@@ -352,7 +350,9 @@ func (r *restorer) doWithoutDir(dir string, err error) error {
 func (r *restorer) entry(e Entry) error {
 	in := parent(e.Path)
 	if r.Sync {
-		r.stored[keyOf(e.Path)] = e.Kind
+		if r.stored[keyOf(e.Path)] = e.Kind; e.Kind == File && e.Perm&0o400 == 0 {
+			r.shut = append(r.shut, e.Path)
+		}
 	}
 	if r.unlisted {
 		if err := r.leadBlindly(in); err != nil {
@@ -693,7 +693,7 @@ func (r *restorer) withRoom(f func() error) error {
 	r.room.RLock()
 	err := f()
 	r.room.RUnlock()
-	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+	if !isFull(err) {
 		return err
 	}
 	r.room.Lock()
@@ -848,11 +848,23 @@ func (r *restorer) alter(name string, change func() error) error {
 	})
 }
 
+// discard is alter for a deletion. That needs no room, and may be what makes some, so it does not wait for room for the marker.
+func (r *restorer) discard(name string, change func() error) error {
+	return r.unlessProtected(name, func() error {
+		if err := r.mark(name); err != nil && !isFull(err) {
+			return err
+		}
+		return change()
+	})
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 func (r *restorer) holdsKey(name string) bool {
 	if info, err := r.root.Lstat(name); err != nil || !info.Mode().IsRegular() {
 		return false
 	}
-	file, _, err := openFile(r.root, name)
+	file, err := r.open(name)
 	if err != nil {
 		return false
 	}
@@ -942,7 +954,7 @@ func (r *restorer) alreadyThere(e Entry) bool {
 	if !near {
 		return false
 	}
-	file, err := r.root.Open(e.Path)
+	file, err := r.open(e.Path)
 	if err != nil {
 		return false
 	}

@@ -25,6 +25,11 @@ type stamps struct {
 	space    Space    // in which the chunks were saved
 	out      *bufio.Writer
 	encoder  *gob.Encoder
+
+	// The mount of the last file that was looked at. It lasts while that file's folder is open.
+	mountIn     *os.Root
+	mountDevice uint64
+	mount       string
 }
 
 // A stamp is what one file came to, or one pack.
@@ -32,7 +37,7 @@ type stamp struct {
 	Key    string // of the file in the index; empty for a pack
 	SHA256 Digest
 	Chunks []stampedChunk
-	// Seal is a hash of all that, and of the state in which it holds: the file's inode, size and times, or the hashes of the pack's files.
+	// Seal is a hash of all that, and of the state in which it holds: the file's mount, inode, size and times, or the hashes of the pack's files.
 	Seal Digest
 }
 
@@ -83,7 +88,7 @@ func (s *stamps) close(whole bool) {
 }
 
 // file returns the stamp of a file, if it is as it was then, and keeps that for the next time.
-func (s *stamps) file(path string, info fs.FileInfo) *stamp {
+func (s *stamps) file(in *os.Root, path string, info fs.FileInfo) *stamp {
 	if s == nil {
 		return nil
 	}
@@ -97,7 +102,7 @@ func (s *stamps) file(path string, info fs.FileInfo) *stamp {
 		return nil
 	}
 	defer s.advance()
-	return s.take(s.next, stateOf(info))
+	return s.take(s.next, s.stateOf(in, info))
 }
 
 // pack is file for the pack of files with some hashes. Its stamp is just before or after that of the last file.
@@ -114,16 +119,16 @@ func (s *stamps) pack(hashes []byte) *stamp {
 }
 
 func (s *stamps) take(old *stamp, state string) *stamp {
-	if old.Seal != old.seal(s.space, state) {
+	if state == "" || old.Seal != old.seal(s.space, state) {
 		return nil
 	}
 	_ = s.encoder.Encode(old) // close sees a failure
 	return old
 }
 
-// note stamps what has just been read.
+// note stamps what has just been read, unless its state is unknown.
 func (s *stamps) note(made stamp, state string) {
-	if s != nil {
+	if s != nil && state != "" {
 		made.Seal = made.seal(s.space, state)
 		_ = s.encoder.Encode(&made)
 	}

@@ -24,7 +24,10 @@ func (r *restorer) takeTop(made bool) error {
 		return err
 	}
 	perm := info.Mode().Perm()
-	for _, marker := range r.markers["."] {
+	for _, marker := range r.markers {
+		if !r.Sync && !r.covers(marker) {
+			continue
+		}
 		if file, _, err := openFile(r.root, marker); err == nil {
 			text := make([]byte, 4096)
 			n, _ := file.Read(text)

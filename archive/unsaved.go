@@ -21,6 +21,8 @@ type KeptError struct {
 	Paths []string // in order
 	// Unknown says why some revision could not be read, if that is so. It may have them.
 	Unknown error
+
+	unread int // how many of them could not be read themselves
 }
 
 // keptNamed is how many paths the text of a KeptError has.
@@ -30,6 +32,8 @@ func (e *KeptError) Error() string {
 	text := fmt.Sprintf("%d files are kept as they were, since no revision has their bytes at their paths", len(e.Paths))
 	if e.Unknown != nil {
 		text = fmt.Sprintf("%d files are kept as they were, since it is not known whether a revision has their bytes (%v)", len(e.Paths), e.Unknown)
+	} else if e.unread > 0 {
+		text = fmt.Sprintf("%d files are kept as they were, since they are not known to be in any revision; %d of them could not be read", len(e.Paths), e.unread)
 	}
 	for _, at := range e.Paths[:min(len(e.Paths), keptNamed)] {
 		text += fmt.Sprintf("\nkept %q", at)
@@ -64,6 +68,7 @@ func (r *restorer) localOf(at string, info fs.FileInfo) *local {
 	if info.IsDir() {
 		return &local{at: at, info: info}
 	}
+	defer r.letRead(at)()
 	return &local{at, info, likenessAt(r.root, at, info)}
 }
 
@@ -74,7 +79,7 @@ func (r *restorer) isIn(f *Folder, e Entry, l *local) bool {
 	} else if e.Kind != File || e.hasDigest() {
 		return l.like == likenessOf(e)
 	}
-	file, _, err := openFile(r.root, l.at)
+	file, err := r.open(l.at)
 	if err != nil {
 		return false
 	}
@@ -125,6 +130,9 @@ func (r *restorer) isWorthFetching(e Entry) bool {
 func (r *restorer) keep(at string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if l := r.doubtful[at]; l != nil && l.like == unreadable {
+		r.kept.unread++
+	}
 	r.kept.Paths = append(r.kept.Paths, at)
 }
 
