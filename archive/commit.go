@@ -222,12 +222,16 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base,
 		}
 		newest = a.confirm(ctx, name, newest, client.GetOptions{})
 		change := &newest.Proof.Proposal
-		switch {
-		case !newest.Revision.After(on.parent):
+		if !newest.Revision.After(on.parent) {
 			return errNotNewest(name, on.parent, err)
-		case confirmed(newest) && a.keeps(ctx, name, newest.Revision) && m.adopt(newest.Data):
-			saved = newest
-			return nil
+		}
+		if confirmed(newest) && a.keeps(ctx, name, newest.Revision) && m.adopt(newest.Data) {
+			if stands, err := a.stands(ctx, name, newest.Revision); err != nil || stands {
+				saved = newest
+				return err
+			}
+		}
+		switch {
 		case change.Content == on.content && !on.holds.Revision.IsZero() || m.adopt(newest.Data): // an order to prune repeats the revision before it; our own write may have been cut short
 			on.follow(newest, nil)
 			return fmt.Errorf("%w: revision %v came first", client.ErrRefused, newest.Revision)
@@ -242,6 +246,21 @@ func (a *Archive) commit(ctx context.Context, name string, m *Manifest, on base,
 		return nil, unsecured
 	}
 	return saved, nil
+}
+
+// stands reports whether a revision that has been read is saved, and no write that has begun can replace it.
+// A read shows neither an unfinished write nor a freeze.
+func (a *Archive) stands(ctx context.Context, name string, revision proof.Revision) (bool, error) {
+	if a.caller == nil {
+		return true, nil
+	}
+	ctx, cancel := client.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	err := a.caller.Confirm(ctx, name, revision)
+	if errors.Is(err, client.ErrConflict) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // onlySweptSince reports whether a log has revisions after a free name's parent, and each is an order that only repeats a tombstone,

@@ -45,9 +45,9 @@ type Recalled struct {
 	// Superseded says that it has no copy, and has synced a proof above all the attempts. It will acknowledge no copy beneath that.
 	Superseded bool
 
-	// Erased says that an erasure has reached above an attempt, and may have taken a copy. None has come in the last Quiet.
-	Erased bool
-	Quiet  time.Duration
+	// Erased says that an erasure has reached above an attempt, and may have taken a copy. The member has then had none for at least LackedFor.
+	Erased    bool
+	LackedFor time.Duration
 }
 
 func (m *Recalled) Code(c *codec.Coder) {
@@ -55,5 +55,5 @@ func (m *Recalled) Code(c *codec.Coder) {
 	codec.Optional(c, &m.Copy)
 	c.Bool(&m.Superseded)
 	c.Bool(&m.Erased)
-	codec.Uint(c, &m.Quiet)
+	codec.Uint(c, &m.LackedFor)
 }

@@ -6,15 +6,9 @@ import "lanternpost.org/lanternpost/proof"
 // failed write leaves a store that has pruned something and cannot show why. A long history is then dropped a page
 // at a time, so that others can use the store meanwhile. The index says how far that has got, and a start finishes it.
 
-// OnErase has a function called before the store erases any of a block's history. It must not use the store.
-func (s *Store) OnErase(tell func(proof.BlockID)) { s.onErase.Store(&tell) }
-
 // prune begins to carry out an order to drop what its block has below keepFrom.
 func (s *Store) prune(h *head, order proof.Ref, keepFrom proof.Revision) {
 	block := order.Block
-	if tell := s.onErase.Load(); tell != nil {
-		(*tell)(block)
-	}
 	h.keepFrom, h.order = keepFrom, order
 	s.forgive(h.collection, block, keepFrom)
 	s.prunePage(h, block)

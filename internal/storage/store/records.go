@@ -150,6 +150,9 @@ func (r *proofRecord) apply(s *Store, at seglog.Place) {
 	if s.pruned(ref) {
 		return
 	}
+	if tell := s.onProof.Load(); tell != nil {
+		(*tell)(ref.Block, &p.Change)
+	}
 	old, proven := s.either(ref)
 	next := r.standing.onto(newRow(p, at, old))
 	next.charter = r.charter

@@ -171,7 +171,7 @@ type Store struct {
 	losses       atomic.Uint64              // records found damaged since it was opened
 	onLoss       atomic.Pointer[func(proof.Ref)]
 	onRot        atomic.Pointer[func(proof.Ref)]
-	onErase      atomic.Pointer[func(proof.BlockID)]
+	onProof      atomic.Pointer[func(proof.BlockID, *proof.Change)]
 	damaged      *recent.Map[proof.BlockID, proof.Revision] // the highest of each block's records that were among those losses
 	changed      changeRing
 	released     atomic.Bool // some block has been, since the last pass over the names began

@@ -67,6 +67,9 @@ func (s *Store) AddProof(v proof.Verified, bytes []byte) (Added, error) {
 	return s.add(s.update, v, bytes)
 }
 
+// OnProof has a function called before the store shows any proof that it takes in. It must be quick, and not use the store.
+func (s *Store) OnProof(tell func(proof.BlockID, *proof.Change)) { s.onProof.Store(&tell) }
+
 // CarryProof is AddProof for a handover. A full store keeps the proof alone, while the headroom lasts.
 func (s *Store) CarryProof(v proof.Verified, bytes []byte) (Added, error) {
 	if added, err := s.AddProof(v, bytes); !errors.Is(err, ErrFull) {

@@ -2,6 +2,7 @@ package given
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"lanternpost.org/lanternpost/internal/protocol/common/retention"
 	"lanternpost.org/lanternpost/proof"
@@ -24,4 +25,9 @@ func MarkOf(c *proof.Change) (m Mark) {
 	copy(m.id[:], c.ID[markBytes:])
 	m.content = c.Content
 	return m
+}
+
+// Short folds a mark into one number.
+func (m Mark) Short() uint64 {
+	return binary.BigEndian.Uint64(m.id[:]) ^ binary.BigEndian.Uint64(m.content[:])
 }

@@ -1,8 +1,11 @@
 package cohort
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/common/given"
@@ -50,7 +53,9 @@ func (m *Member) recall(r *wire.Recall) (wire.Message, error) {
 	if found.Erased, err = m.Store.Pruned(proof.Ref{Block: block, Revision: r.Attempts[0]}); err != nil {
 		return nil, err
 	}
-	found.Quiet = max(m.Uptime()-time.Duration(m.shard(block).erasedAt.Load()), 0)
+	if found.Erased && r.Attempts[0].Term == standing.Term { // so this process has had all that the member has had of it
+		found.LackedFor = m.proven.lackedFor(block, &r.Change)
+	}
 	if m.Store.ID() != storeID || !m.hasLostNothing(block, func(hole proof.Revision) bool { return !r.Attempts[0].After(hole) }) {
 		return nil, store.ErrLost
 	}
@@ -78,10 +83,50 @@ func (m *Member) copyOfWrite(block proof.BlockID, r *wire.Recall) (*proof.Proof,
 	return nil, nil
 }
 
-// watchErasures has each shard note when the store last began an erasure there. What came before now is not known.
-func (m *Member) watchErasures() {
-	for i := range m.shards {
-		m.shards[i].erasedAt.Store(int64(m.Uptime()))
+// provenGeneration is how many writes a member remembers at least, in about a megabyte. It remembers twice as many at most.
+const provenGeneration = 1 << 16
+
+// provenWrites remembers which writes without a condition have been proven here, for when an erasure has taken the proofs.
+// It goes by a short hash, so it may take one write for another.
+type provenWrites struct {
+	uptime func() time.Duration
+
+	mu           sync.Mutex
+	newer, older map[uint64]struct{}
+	newerSince   time.Duration
+	olderSince   time.Duration
+	forgets      bool // some generation has been dropped
+}
+
+func provenKey(block proof.BlockID, c *proof.Change) uint64 {
+	return binary.BigEndian.Uint64(block[len(block)-8:]) ^ given.MarkOf(c).Short()
+}
+
+func (p *provenWrites) add(block proof.BlockID, c *proof.Change) {
+	if c.Conditional {
+		return
 	}
-	m.Store.OnErase(func(block proof.BlockID) { m.shard(block).erasedAt.Store(int64(m.Uptime())) })
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.newer == nil || len(p.newer) == provenGeneration {
+		p.forgets = p.older != nil
+		p.older, p.olderSince = p.newer, p.newerSince
+		p.newer, p.newerSince = make(map[uint64]struct{}), p.uptime()
+	}
+	p.newer[provenKey(block, c)] = struct{}{}
+}
+
+// lackedFor returns how long this process is sure to have had no proof of a write.
+func (p *provenWrites) lackedFor(block proof.BlockID, c *proof.Change) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, inNewer := p.newer[provenKey(block, c)]
+	_, inOlder := p.older[provenKey(block, c)]
+	switch {
+	case inNewer || inOlder:
+		return 0
+	case p.forgets:
+		return p.uptime() - p.olderSince
+	}
+	return math.MaxInt64
 }

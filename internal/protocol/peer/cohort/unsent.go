@@ -3,7 +3,6 @@ package cohort
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"lanternpost.org/lanternpost/proof"
 )
@@ -15,8 +14,6 @@ type shard struct {
 
 	// arriving is held for reading while a proposal is on its way into the store.
 	arriving sync.RWMutex
-
-	erasedAt atomic.Int64 // the Uptime at which the store last began an erasure here
 }
 
 // unsent is the votes on one block that are waiting for the disk.
