@@ -172,6 +172,7 @@ func (w *world) judgeOrder(what string, block proof.BlockID, revision proof.Revi
 // judgeProposals checks everything that could ever be proven, seen or not.
 func (w *world) judgeProposals() {
 	for i, p := range w.truth.provable {
+		w.judgeOnce(p)
 		if w.judgeGuarded(p); w.truth.failed[p.ID] {
 			w.violate("%v can be proven, though its writer was told that it had failed", p.Revision)
 		}

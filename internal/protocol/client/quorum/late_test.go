@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -328,5 +329,32 @@ func TestAnErasureThatMayHaveItsVotesIsShownAfterItHasBeenSuperseded(t *testing.
 	expect("beneath a cancel", proof.Revision{})
 	if _, err := c.members[3].Store.Proposal(erasure.Ref()); err == nil {
 		t.Error("beneath a cancel, it does not expire")
+	}
+}
+
+// A liar has made a proof of the first attempt, and lists it.
+func TestALogShowsNoAttemptThatCanNeverBeSaved(t *testing.T) {
+	if knownbug.Open(t, "writes-6005", "the log has the write 2 times") {
+		return
+	}
+	c := newLiveCohort(t)
+	link := &interlude{liveLink: c.link(), before: rpc.Is[*wire.Propose], lose: true, run: func(request wire.Message) {
+		c.sleep(time.Millisecond)
+		c.save(t, "atlas", []byte("between"))
+		c.fronts[c.id(6)] = func(asked wire.Message, honest func() wire.Message, respond func(wire.Message)) {
+			reply := honest()
+			if page, ok := reply.(*wire.Proofs); ok {
+				page.Proofs = append(page.Proofs, *c.Prove(&request.(*wire.Propose).Proposal))
+			}
+			respond(reply)
+		}
+	}}
+	w := c.write("atlas", []byte("once"))
+	if _, err := c.client().Write(link, w); err != nil {
+		t.Fatal(err)
+	}
+	log, _, err := c.client().Log(c.link(), c.block("atlas"), proof.Revision{})
+	if log = slices.DeleteFunc(log, func(v proof.Verified) bool { return v.Proof().Proposal.ID != w.Change.ID }); err != nil || len(log) != 1 {
+		t.Errorf("the log has the write %d times: %v", len(log), err)
 	}
 }

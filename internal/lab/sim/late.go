@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// A heldLink is that of a writer that is paused once, when it has its votes and has yet to send its proof.
+type heldLink struct {
+	rpc.Link
+	hold func()
+}
+
+func (l *heldLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if hold := l.hold; hold != nil && rpc.Is[*wire.Publish](request) {
+		l.hold = nil
+		hold()
+	}
+	l.Link.Ask(to, request, timeout)
+}
+
+// mayHold returns the link for one write, which with some chance is held for long enough for orders to come due.
+func (s *shelf) mayHold(chance float64) rpc.Link {
+	if !s.chance(chance) {
+		return s.t.Link()
+	}
+	return &heldLink{s.t.Link(), func() {
+		s.note("held proof", s.client)
+		s.t.sleep(s.upTo(40 * time.Second))
+	}}
+}
+
+// judgeOnce requires that no write is proven again above another whose writer had seen it take effect.
+func (w *world) judgeOnce(again *proof.Proposal) {
+	for _, first := range w.truth.provable {
+		if first.ID != again.ID || first.Name != again.Name || !again.Revision.After(first.Revision) || w.truth.hidden(first.Block(), first.Revision) ||
+			!slices.Contains(w.truth.fresh, first.Ref()) {
+			continue
+		}
+		for _, o := range w.truth.provable {
+			if o.Name == first.Name && o.ID != first.ID && o.Parent == first.Revision && again.Revision.After(o.Revision) {
+				w.violate("a write was read as %v and replaced by %v, and can be proven again as %v", first.Revision, o.Revision, again.Revision)
+			}
+		}
+	}
+}
