@@ -144,18 +144,24 @@ type gateway struct {
 
 // gateway starts one with a home of its own, which has only the owner's key and the genesis.
 func (n *network) gateway() *gateway {
-	g, dir := &gateway{t: n.T}, n.TempDir()
+	dir := n.TempDir()
 	owner, err := home.Identity(n.Home)
 	check(n.T, err)
 	check(n.T, home.SetIdentity(dir, owner))
-	process, log := start(n.T, "lanternpost-s3", "--home", dir, "--genesis", n.Genesis, "--listen", "127.0.0.1:0")
+	return n.gatewayIn(dir)
+}
+
+func (n *network) gatewayIn(dir string, flags ...string) *gateway {
+	g := &gateway{t: n.T}
+	process, log := start(n.T, "lanternpost-s3", append(flags, "--home", dir, "--genesis", n.Genesis, "--listen", "127.0.0.1:0")...)
 	g.home, g.log = dir, log
 	eventually(n.T, "the gateway listens", func() bool {
 		g.process, g.endpoint = process, string(regexp.MustCompile(`http://[\d.:]+`).Find(log()))
 		return g.endpoint != ""
 	})
-	g.keys, err = home.S3(dir)
+	keys, err := home.S3(dir)
 	check(n.T, err)
+	g.keys = keys
 	return g.connect()
 }
 

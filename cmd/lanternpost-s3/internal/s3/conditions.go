@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -34,7 +33,7 @@ func (list etags) has(etag string, weakly bool) bool {
 		if weakly {
 			tag = strings.TrimPrefix(tag, "W/")
 		}
-		return tag == "*" || backend.AreEtagsSame(tag, etag)
+		return backend.AreEtagsSame(tag, "*") || backend.AreEtagsSame(tag, etag)
 	})
 }
 
@@ -46,22 +45,14 @@ type preconditions struct {
 
 func preconditionsOf(c fiber.Ctx) preconditions {
 	p := preconditions{match: etagsIn(c, "if-match"), noneMatch: etagsIn(c, "if-none-match")}
-	p.modifiedSince, p.unmodifiedSince = utils.ParsePreconditionDateHeaders(c) // HTTP has a read ignore a date that is not valid
+	p.modifiedSince, p.unmodifiedSince = utils.ParsePreconditionDateHeaders(c) // HTTP has a date that is not valid ignored
 	return p
 }
 
-// sourcePreconditionsOf refuses a date that it cannot judge, since a copy would otherwise replace its target unasked.
-func sourcePreconditionsOf(c fiber.Ctx) (p preconditions, _ error) {
-	p.match, p.noneMatch = etagsIn(c, copyHeader+"-if-match"), etagsIn(c, copyHeader+"-if-none-match")
+func sourcePreconditionsOf(c fiber.Ctx) preconditions {
+	p := preconditions{match: etagsIn(c, copyHeader+"-if-match"), noneMatch: etagsIn(c, copyHeader+"-if-none-match")}
 	p.modifiedSince, p.unmodifiedSince = utils.ParsePreconditionDateHeaders(c, utils.WithCopySource())
-	for header, date := range map[string]*time.Time{"-if-modified-since": p.modifiedSince, "-if-unmodified-since": p.unmodifiedSince} {
-		if text := c.Get(copyHeader + header); date == nil && text != "" {
-			if given, err := http.ParseTime(text); err != nil || given.Unix() < 0 { // S3 ignores a date in the future
-				return p, invalid("The header %s%s must have a date such as %q.", copyHeader, header, http.TimeFormat)
-			}
-		}
-	}
-	return p, nil
+	return p
 }
 
 // against returns the preconditions as the front end can judge them for one ETag: each list is reduced to a tag that matches, or to one that does not.
@@ -89,7 +80,7 @@ func (p preconditions) ofWrite() condition {
 		if list == nil {
 			return nil
 		}
-		return new(strings.Join(list, ","))
+		return new(utils.TrimQuotes(strings.Join(list, ",")))
 	}
 	return func(current *record) error {
 		switch exists, err := current != nil && !current.Marker, backend.ValidateObjectPutPreconditionHeaders(whole(p.match), whole(p.noneMatch)); {

@@ -29,10 +29,6 @@ func (g *gateway) copySource(x *exchange) (source, error) {
 	bucket, key, version, err := backend.ParseCopySource(x.header(copyHeader))
 	if err != nil {
 		return source{}, err
-	}
-	conditions, err := sourcePreconditionsOf(x.request)
-	if err != nil {
-		return source{}, err
 	} else if _, err := g.bucket(bucket); err != nil {
 		return source{}, err
 	} else if cmp.Or(x.header("x-amz-source-expected-bucket-owner"), g.owner) != g.owner {
@@ -47,7 +43,7 @@ func (g *gateway) copySource(x *exchange) (source, error) {
 	case r.Marker:
 		return source{}, s3err.GetAPIError(s3err.ErrNoSuchKey)
 	}
-	return source{r, bucket, version != ""}, backend.EvaluateCopySourcePreconditions(r.ETag, r.Modified, conditions.against(r.ETag))
+	return source{r, bucket, version != ""}, backend.EvaluateCopySourcePreconditions(r.ETag, r.Modified, sourcePreconditionsOf(x.request).against(r.ETag))
 }
 
 var errSourceChanged = errors.New("the object has changed while it was being copied onto itself")

@@ -51,7 +51,7 @@ func (x *exchange) guardPayload() (err error) {
 			return nil
 		}
 		body, err = utils.NewHashReader(body, payload, utils.HashTypeSha256Hex)
-	case presigned && utils.HasAwsChunkedEncoding(x.request.Get("Content-Encoding")):
+	case presigned && utils.HasAwsChunkedEncoding(x.request.Get("Content-Encoding")) && x.request.Get("x-amz-decoded-content-length") != "":
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgAwsChunkedUnsignedPayload, utils.AwsChunkedEncoding)
 	default:
 		return nil
@@ -68,7 +68,7 @@ const (
 )
 
 // strayNewline is how minio-go ends the line of a trailing checksum. The front end would take that for a part of the value.
-var strayNewline = regexp.MustCompile(`\n(\r\nx-amz-trailer-signature:[0-9a-f]{64}\r\n\r\n)$`)
+var strayNewline = regexp.MustCompile(`([\w+/=])\n(\r\nx-amz-trailer-signature:[0-9a-f]{64}\r\n\r\n)$`)
 
 // signedChunks passes the frames of a body on to the front end, and never reports their end.
 // The front end checks a chunk only when it meets the next, and would take an end of its input for that of a sound body.
@@ -84,7 +84,7 @@ func (s *signedChunks) Read(p []byte) (int, error) {
 		if err == nil {
 			return s.from.Read(p[:min(len(p), s.from.Buffered()-trailerBytes)])
 		}
-		s.tail = bytes.NewReader(strayNewline.ReplaceAll(last, []byte("$1")))
+		s.tail = bytes.NewReader(strayNewline.ReplaceAll(last, []byte("$1$2")))
 	}
 	if s.tail.Len() == 0 {
 		return 0, s3err.GetAPIError(s3err.ErrIncompleteBody)
