@@ -42,7 +42,7 @@ As with any grant, the voters judge whether a key is still good. The chain is wh
 - **A thief keeps changing the entry,** so that a transaction which names its version is always stale. The recovery key has a counter of its own.
 - **A thief hides orders** on a million chunks. An order is void once its writer is revoked, so nobody has to find them.
 - **A thief hands an erasure to one liar.** A conditional write finishes what it finds pending and signs it anew, and the recovery key's signature needs no wait. So a write asks whether the members would take the order from its own writer, and otherwise finishes it as a plain revision.
-- **A revoked writer is granted again.** At first its old orders came back to life, and were due at once. The ledger now dates each grant.
+- **A revoked writer is granted again.** At first its old orders came back to life, and were due at once. The ledger now dates each grant, and [the orders are marked](giving-orders.md) before it.
 - **An export that leaves out what is hidden** lacks chunks that kept revisions need, and lets one stolen key empty the backup. Ours did at first.
 - **Nightly prunes** must not restart each other's wait, so all orders since the last cancel stand.
 
@@ -73,7 +73,7 @@ The price is that much more of the volunteers' disks, which an owner who never r
 A stolen key signs as its owner does, so `cancel --by` brought back the owner's own deletes too, and a backup program's old locks. To guess from a block's age or size would miss a thief's order on what was just written.
 So `cancel` asks for the time of the theft, and goes by stamps. A cancel ends all of a block's orders, so the same revision restates those that are not picked.
 At first they were given again by up to four later writes. A crash in between published what the owner had pruned, and a second run found nothing to do.
-A cancel that names a range of orders would leave the others their stamps, but every reader of a log, the store's index and `import` would have to follow ranges. The price of one revision is that all the orders that stay are in force, or all void.
+A cancel that names a range of orders would leave the others their stamps, but every reader of a log, the store's index and `import` would have to follow ranges. The price of one revision is that all the orders that stay are in force, or all void. Its id [notes what it has picked](giving-orders.md#what-a-cancel-leaves).
 For the same reason `orders` leaves nothing out by itself. It sums up, and sorts by what would be erased.
 
 ## What is left

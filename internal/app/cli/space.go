@@ -104,7 +104,7 @@ func errOfKept(r client.Reclaimed) error {
 	}
 	advice := "it is safe to try again"
 	if errors.Is(errors.Join(r.Kept...), client.ErrBelowLevel8) {
-		advice = `"lanternpost erase" still works for what must not wait`
+		advice = `until then, "lanternpost erase" still works for a block or a whole folder that has been deleted`
 	} else if errors.Is(errors.Join(r.Kept...), client.ErrListingOnly) {
 		advice = `if you have never copied those folders with "get" and "put", give --trust-listing`
 	}

@@ -22,7 +22,7 @@ type Sweep struct {
 	Scope      record.Scope // of the key that writes
 	SawGap     func() bool  // if it is set, it reports whether any listing of the Collection has had a gap
 	Only       string       // if it is set, the one block that is changed, with its chunks
-	PutOff     error        // if it is set, why nothing may be erased yet
+	PutOff     error        // if it is set, why logs are not final, so that a cancel or a manifest may yet be saved beneath an erasure
 
 	// These are for Cancel, Disown and Orders. Rewrite is [Collection.Write] with changed content, and is needed if the Layout has [Objects].
 	Writer  proof.Key
@@ -50,14 +50,14 @@ func (s *Sweep) Run() (Result, error) {
 		return !s.mayOrder(c) || s.Only != "" && !slices.ContainsFunc(m.users[c.space], s.wants)
 	})
 	condemned := s.tend(chunks, m)
-	if s.PutOff != nil {
+	if s.PutOff != nil && !s.isAtOnce() {
 		if slices.ContainsFunc(slices.Concat(m.blocks, chunks), func(b *block) bool { return s.wants(b) && b.erasable.After(b.keepFrom) && m.needs[b.id] < kept }) {
-			s.doubt("", fmt.Errorf("what is due has not been erased: %w", s.PutOff))
+			s.putOff()
 		}
 		s.report(m, false)
 		return s.finish(chunks, m, false), nil
 	}
-	doomed := s.unlessGap(s.doomed(chunks, m))
+	doomed := s.unlessGap(s.unlessPutOff(s.doomed(chunks, m), m))
 	enrolled := s.readRosters(doomed)
 	s.admit(enrolled, m)
 	fenced := s.eraseAndFence(chunks, doomed, m)
@@ -242,6 +242,23 @@ func (s *Sweep) doomed(chunks []*block, m *marks) []*block {
 	})
 	return slices.DeleteFunc(doomed, func(c *block) bool { return c.err != nil })
 }
+
+// unlessPutOff returns the chunks that are to be erased. Without final logs, those are the ones whose users are to go whole, with whatever lands in them late.
+func (s *Sweep) unlessPutOff(doomed []*block, m *marks) []*block {
+	stays := func(b *block) bool {
+		gone := later(b.erasable, b.keepFrom)
+		return gone.IsZero() || b.hasContentFrom(gone)
+	}
+	return slices.DeleteFunc(doomed, func(c *block) bool {
+		waits := s.PutOff != nil && slices.ContainsFunc(m.users[c.space], stays)
+		if waits {
+			s.putOff()
+		}
+		return waits
+	})
+}
+
+func (s *Sweep) putOff() { s.doubt("", fmt.Errorf("what is due has not been erased: %w", s.PutOff)) }
 
 // unlessGap returns the chunks that are to be erased, or none if a gap may hide a block from the listing.
 func (s *Sweep) unlessGap(doomed []*block) []*block {
