@@ -227,7 +227,7 @@ func (s *steward) pruneEpochs() {
 func (s *steward) endorse() {
 	for retry := endorseRetry; ; {
 		added := s.endorser.added.next()
-		if s.endorser.overgrown() {
+		if s.replica.caughtUp.Load() && s.endorser.overgrown() { // a replay may yet turn out to be by other rules
 			s.pruneEpochs()
 		}
 		request := s.endorser.wanted()

@@ -25,10 +25,20 @@ type replica struct {
 	restores atomic.Uint64 // how often the state has been replaced
 	changed  signal
 
+	// unsigned are the epochs of a replay that has yet to be checked. Stewards that all ran a program with other rules would
+	// otherwise sign a second history, and drop their signatures on the first. It belongs to the calls of consensus.
+	unsigned []issued
+
 	mu        sync.RWMutex
 	state     *ledger.State
 	blockTime proof.Time // of the last block
 	appliedAt time.Time  // when that was here
+}
+
+// An issued epoch comes with the volume of the epoch log that it fills, if any.
+type issued struct {
+	epoch  proof.Epoch
+	volume []proof.Hash
 }
 
 // read calls f on the ledger. What f takes from it stays valid.
@@ -57,7 +67,7 @@ func (m machine) Restore(snapshot []byte) (err error) {
 	r.mu.Lock()
 	r.caughtUp.Store(false)
 	r.restores.Add(1)
-	r.state = state
+	r.state, r.unsigned = state, nil
 	m.peerServer.CouncilMayHaveChanged() // in the blocks that it skips
 	if epoch := state.Status().Epoch; epoch > 0 {
 		m.lodging.require(epoch) // which may hold a decision too
@@ -66,6 +76,20 @@ func (m machine) Restore(snapshot []byte) (err error) {
 	m.endorser.add(state.Epochs()...)
 	r.changed.raise()
 	return nil
+}
+
+// signIssued signs and keeps what the blocks so far have issued.
+func (m machine) signIssued() {
+	for _, i := range m.replica.unsigned {
+		m.endorser.add(i.epoch)
+		if i.volume == nil {
+			continue
+		}
+		if err := m.epochLog.Put(&wire.Volume{Epochs: i.volume}); err != nil {
+			m.Log.Warn("a volume of the epoch log was not kept, and will be fetched again", "err", err)
+		}
+	}
+	m.replica.unsigned = nil
 }
 
 // logBytesPerPeer is about what a peer and its seats take in a snapshot, so that checkpoints write no more than the log does.
@@ -125,12 +149,10 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 	// Only now, when no heartbeat can be granted a lease on what it supersedes,
 	// may the epoch be signed.
 	if outcome.Epoch != nil {
-		m.endorser.add(*outcome.Epoch)
+		r.unsigned = append(r.unsigned, issued{*outcome.Epoch, outcome.Volume})
 	}
-	if outcome.Volume != nil {
-		if err := m.epochLog.Put(&wire.Volume{Epochs: outcome.Volume}); err != nil {
-			m.Log.Warn("a volume of the epoch log was not kept, and will be fetched again", "err", err)
-		}
+	if !b.Replayed {
+		m.signIssued()
 	}
 	if r.caughtUp.Load() {
 		m.announce(&outcome)

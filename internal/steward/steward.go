@@ -231,6 +231,7 @@ func open(ctx context.Context, c Config, identity proof.Secret, caller rpc.Calle
 	}
 	consensus := comet.Config{
 		Dir: consensusDir(c.Dir), Identity: identity, Listen: s.ConsensusListen,
+		Checked:  machine{s}.signIssued,
 		Verifier: s.verifier, Caller: caller, Log: c.Log, Now: c.Now, Without: c.Without, WithoutPeers: c.WithoutPeers, CheckpointBytes: c.CheckpointBytes,
 	}
 	if home.Unused(c.Dir) {

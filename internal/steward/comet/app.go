@@ -52,6 +52,8 @@ type application struct {
 	data     *disk
 	logBytes int            // since the last checkpoint was due
 	replayed atomic.Bool    // the blocks that come now are new to this disk
+	checked  bool           // those on the disk have been replayed, and have had the outcomes on record
+	applying bool           // the machine has been handed a block, and has not returned
 	saves    sync.WaitGroup // of checkpoints
 
 	// pooled is, for each author, the least After that the mempool still takes. It belongs to CheckTx.
@@ -72,6 +74,14 @@ func (a *application) open(fail func(error)) (*disk, error) {
 		return nil, fmt.Errorf("restore the ledger at block %d: %w", cp.Height, err)
 	}
 	a.publish(a.at.book, nil)
+	if !a.tookBack {
+		from, err := takeBack(a.Config, cp)
+		if err != nil {
+			return nil, err
+		} else if a.tookBack = from != ""; a.tookBack {
+			a.Log.Warn("taking back data that was set aside, since it is whole and has more of the ledger", "from", from)
+		}
+	}
 	a.data, err = openDisk(a.Config, cp, fail)
 	return a.data, err
 }
@@ -201,11 +211,13 @@ func (a *application) noteSlowBlock(height int64, began time.Time) {
 
 // applyHeld hands the machine the held transactions.
 func (a *application) applyHeld(at proof.Time) Outcome {
-	block := Block{Time: at}
+	block := Block{Time: at, Replayed: !a.checked}
 	for _, b := range a.at.Held {
 		block.Txs = append(block.Txs, b.Txs...)
 	}
+	a.applying = true
 	outcome := a.machine.Apply(block)
+	a.applying = false
 	if outcome.Halt != nil {
 		return outcome
 	}

@@ -14,7 +14,7 @@
 //	checkpoints/  the two newest checkpoints
 //	data/         CometBFT's blocks since the older of them, its state and its log
 //	replaced/     the data/ that a fetched checkpoint last took the place of, with its checkpoints; it may be removed
-//	damaged/      a data/ that was found damaged, if any was, and damaged.2/ and so on; they may be removed
+//	damaged/      a data/ that was found damaged, if any was, and damaged.2/ and so on; each start takes back the longest that is whole after all
 package comet
 
 import (
@@ -69,6 +69,9 @@ type Block struct {
 	// block, so whatever is in it existed by then. See [Engine.RunningTime].
 	Time proof.Time
 	Txs  [][]byte
+
+	// Replayed is set for a block from the disk. Until Config.Checked is called, what comes of it may be the fruit of other rules.
+	Replayed bool
 }
 
 // An Outcome is what came of a block.
@@ -100,6 +103,9 @@ type Config struct {
 	// from nothing. It is called before the first block is applied, and must
 	// durably make sure that it is never set again.
 	Found func() error
+
+	// Checked, if set, is called when the blocks on the disk have been replayed, and have had the outcomes on record.
+	Checked func()
 
 	// Without names stewards that are off for good, and whose answers this one is not to wait for. It lets the ledger go on after
 	// a start at which one is missing. It is empty by default, because whatever only those have of the ledger is lost, and if one
@@ -150,6 +156,7 @@ type Engine struct {
 	standing   standing
 	sources    sources
 
+	tookBack      bool              // data that was set aside, which is done only once; it belongs to Run
 	contradicting []wire.Checkpoint // the last few that were fetched and refused; it belongs to Run
 
 	mu   sync.RWMutex
@@ -283,9 +290,15 @@ func (e *Engine) runOnce(parent context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	node, err := e.replay(ctx, d, app, fail)
+	node, err := e.replay(ctx, d, app, fail, !cold && e.shown.Load() > d.blocks().Height())
+	if errors.Is(err, ErrOtherRules) && cold {
+		sleep(ctx, 8*e.proposeTimeout()) // the others need its answers to get as far, and to find out about their own programs
+	}
 	if err != nil {
 		return err
+	}
+	if app.checked = true; e.Checked != nil {
+		e.Checked()
 	}
 	// Only now does the machine hold all of this steward's history, which a checkpoint must not contradict.
 	if err = e.fetchCheckpoint(link, reports, e.Height()); err == nil && cold {

@@ -3,7 +3,6 @@ package comet
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 	"github.com/syndtr/goleveldb/leveldb"
+	"github.com/syndtr/goleveldb/leveldb/opt"
 )
 
 // A disk is CometBFT's data, which we open for it so that we can look inside.
@@ -39,7 +39,7 @@ type disk struct {
 func openDisk(c Config, cp *checkpoint, fail func(error)) (*disk, error) {
 	d := &disk{dir: filepath.Join(c.Dir, config.DefaultDataDir)}
 	d.fail = fail
-	err := d.open()
+	err := d.open(nil)
 	if err == nil {
 		err = d.verify(cp.Height)
 	}
@@ -49,7 +49,7 @@ func openDisk(c Config, cp *checkpoint, fail func(error)) (*disk, error) {
 			err = keepReplaced(c)
 		}
 		if err == nil {
-			err = errors.Join(os.RemoveAll(d.dir), d.open())
+			err = errors.Join(os.RemoveAll(d.dir), d.open(nil))
 		}
 		if err == nil && cp.Height > 0 {
 			err = d.bootstrap(cp)
@@ -68,10 +68,10 @@ func openDisk(c Config, cp *checkpoint, fail func(error)) (*disk, error) {
 	return d, nil
 }
 
-func (d *disk) open() error {
+func (d *disk) open(options *opt.Options) error {
 	d.dbs = make(map[string]dbm.DB)
 	for _, name := range []string{"blockstore", "state", "evidence"} {
-		db, err := dbm.NewGoLevelDB(name, d.dir)
+		db, err := dbm.NewGoLevelDBWithOpts(name, d.dir, options)
 		if err == nil {
 			d.dbs[name] = lenientDB{db, &d.halter}
 			err = readAll(db)
@@ -127,20 +127,6 @@ func (d *disk) verify(above int64) (err error) {
 func blameDisk(err *error) {
 	if cause := recover(); cause != nil {
 		*err = fmt.Errorf("%w: %v", errDamaged, cause)
-	}
-}
-
-// setAside moves CometBFT's data out of the way. It is kept, in case no other steward has better.
-// So is what was set aside before, since that may have been whole, and only unreadable for a while.
-func setAside(c Config) error {
-	aside := filepath.Join(c.Dir, "damaged")
-	for n := 2; ; n++ {
-		if _, err := os.Lstat(aside); errors.Is(err, fs.ErrNotExist) {
-			return os.Rename(filepath.Join(c.Dir, config.DefaultDataDir), aside)
-		} else if err != nil {
-			return err
-		}
-		aside = filepath.Join(c.Dir, fmt.Sprint("damaged.", n))
 	}
 }
 

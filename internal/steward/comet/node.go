@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/evidence"
@@ -45,9 +44,13 @@ type running struct {
 }
 
 // replay gives app the blocks that it has not seen, and returns a node that has yet to be started.
-// The node calls fail if consensus halts later.
-func (e *Engine) replay(ctx context.Context, d *disk, app abci.Application, fail func(error)) (_ *running, err error) {
-	defer blameDisk(&err)
+// The node calls fail if consensus halts later. Overtaken says that stewards who vote have shown blocks beyond those on the disk.
+func (e *Engine) replay(ctx context.Context, d *disk, app *application, fail func(error), overtaken bool) (_ *running, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = app.judgeReplay(cause, overtaken)
+		}
+	}()
 	settings, signer := e.settings(), &signer{FilePV: d.signer, engine: e, fail: d.fail, syncDir: durable.SyncDir}
 	var n *node.Node
 	log := logger{e.Log, fail, func() { e.screenProposal(signer.rounds) }, func() {
