@@ -47,7 +47,9 @@ func checkRaise(link rpc.Link, v *proof.Verifier, motion *record.Motion) error {
 
 func objectionTo(motion *record.Motion, levels survey.Levels) error {
 	switch {
-	case motion.Level != levels.Level+1: // the ledger refuses that, and says why
+	case motion.Level <= levels.Level: // the ledger refuses that, and says why
+	case motion.Level > levels.Level+1: // the ledger would take it if the level rose meanwhile, and nothing would have checked it
+		return badInput(`the network is at level %d, and rises one level at a time; vote again once "lanternpost status" shows level %d`, levels.Level, motion.Level-1)
 	case motion.Level == levels.Next && motion.Through > levels.From: // to put a raise off is the remedy for an obstacle
 	case !levels.Raisable:
 		return fmt.Errorf("%w: %s. Upgrade or start those nodes, and vote again", client.ErrRefused, levels.Obstacle)

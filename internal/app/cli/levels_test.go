@@ -19,3 +19,11 @@ func TestAnObstacleDoesNotStopAVoteThatPutsARaiseOff(t *testing.T) {
 		}
 	}
 }
+
+// The level may rise between the check and the vote, and the ledger would then take a vote that nothing has checked.
+func TestAVoteForTheLevelAfterTheNextIsNotSent(t *testing.T) {
+	levels := survey.Levels{Level: record.Level6, Next: record.Level7, Raisable: true}
+	if objectionTo(&record.Motion{Action: record.RaiseLevel, Level: record.Level8}, levels) == nil {
+		t.Error("it is sent")
+	}
+}

@@ -35,7 +35,7 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 		args := []string{string(node.Role), "--home", node.Dir, "--genesis", n.GenesisFor(node), "--listen", node.Listen}
 		if node.Role == localnet.Steward {
 			args = append(args, "--consensus", node.Consensus)
-			if !home.Unused(node.Dir) && !n.HasWitness() { // its founding was interrupted
+			if n.PeersGone || !home.Unused(node.Dir) && !n.HasWitness() { // as when its founding was interrupted
 				args = append(args, "--without-peers")
 			}
 			for _, lost := range n.LostStewards {
@@ -63,8 +63,11 @@ func invitation(n *localnet.Network, offer record.Offer) string {
 	return record.Invite(n.Genesis.Network, n.Owner, proof.NewSecret(), offer).String()
 }
 
-// errNoRoom reports a network that runs, but whose disk is full or whose quota is spent.
-var errNoRoom = errors.New("the network has no room for writes")
+// These report a network that runs, and refuses the writes that would show it to be ready.
+var (
+	errNoRoom  = errors.New("the network has no room for writes") // a disk is full, or the quota is spent
+	errRefusal = errors.New("the collection takes no writes")     // as when it is frozen
+)
 
 // awaitWrites registers the network's collection if it is new, and returns once every cohort has saved a block in it.
 func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) error {
@@ -92,15 +95,17 @@ func awaitWrites(ctx context.Context, n *localnet.Network, c *client.Client) err
 			continue
 		}
 		var b *client.Block
-		var noRoom error
+		var refusal error
 		err := insist(ctx, func(ctx context.Context) (err error) {
 			b, err = c.Put(ctx, name, nil, client.PutOptions{})
 			if errors.Is(err, client.ErrForbidden) && (errors.Is(err, wire.ErrFull) || errors.Is(err, wire.ErrQuota)) {
-				noRoom, err = fmt.Errorf("%w: %w", errNoRoom, err), nil
+				refusal, err = fmt.Errorf("%w: %w", errNoRoom, err), nil
+			} else if errors.Is(err, client.ErrForbidden) && errors.Is(err, wire.ErrForbidden) {
+				refusal, err = fmt.Errorf("%w: %w", errRefusal, err), nil
 			}
 			return err
 		})
-		if err := errors.Join(err, noRoom); err != nil {
+		if err := errors.Join(err, refusal); err != nil {
 			return err
 		}
 		prefix := b.Proof.Charter.Prefix

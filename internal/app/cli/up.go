@@ -73,33 +73,41 @@ func (cmd *upCommand) serve(ctx context.Context, g *globals, n *localnet.Network
 
 	ctx, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	starting, giveUp := context.WithCancelCause(ctx)
+	reading, giveUpReads := context.WithCancelCause(ctx)
+	defer giveUpReads(nil)
+	starting, giveUp := context.WithCancelCause(reading)
 	defer giveUp(nil)
 	warn("starting %d stewards and %d peers in %s", len(n.All(localnet.Steward)), len(n.All(localnet.Peer)), n.Dir)
 	if err := startNodes(n, n.Nodes); err != nil {
 		return err
 	}
 	var endedPeers atomic.Int64
-	spare := int64(len(n.All(localnet.Peer)) - n.Genesis.Threshold)
+	peers := int64(len(n.All(localnet.Peer)))
 	watch(ctx, n, n.All(localnet.Peer), func(*localnet.Node) {
-		if endedPeers.Add(1) > spare {
+		if left := peers - endedPeers.Add(1); left == 0 {
+			giveUpReads(errors.New("all peers have ended"))
+		} else if left < int64(n.Genesis.Threshold) {
 			giveUp(errors.New("too many peers have ended"))
 		}
 	})
 	err = awaitStewards(ctx, starting, n, c)
-	unwritable := errors.Is(err, errNoLedger)
-	if unwritable {
-		warn("%v; it can still be read", err)
-		if readErr := awaitReads(starting, c); readErr == nil {
-			err = nil
-		} else {
-			err = fmt.Errorf("%w, and a read has failed: %w", err, readErr)
+	unwritable := err != nil && !errors.Is(err, errNoRoom) && !errors.Is(err, errRefusal)
+	logs := filepath.Dir(n.LogPath(n.Nodes[0]))
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case unwritable:
+		if !errors.Is(err, errNoLedger) {
+			err = fmt.Errorf("%w: %w; its logs are in %s", errNoLedger, err, logs)
 		}
-	}
-	if errors.Is(err, errNoRoom) {
+		warn("%v; it can still be read", err)
+		if readErr := awaitReads(reading, c); readErr != nil {
+			return fmt.Errorf("the network did not start: it takes no writes, and a read has failed too: %v; its logs are in %s", readErr, logs)
+		}
+	case errors.Is(err, errNoRoom):
 		warn("%v; it can still be read and pruned", err)
-	} else if err != nil {
-		return fmt.Errorf("the network did not start: %v; its logs are in %s", err, filepath.Dir(n.LogPath(n.Nodes[0])))
+	case err != nil:
+		warn("%v; it can still be read", err)
 	}
 
 	if !unwritable {
@@ -122,7 +130,8 @@ func (cmd *upCommand) serve(ctx context.Context, g *globals, n *localnet.Network
 var errNoLedger = errors.New("the network takes no writes")
 
 // awaitStewards is awaitWrites, for as long as starting lasts. Stewards that start together wait for
-// one another, so if one ends meanwhile, it starts the others again without it. It watches them until ctx ends.
+// one another, so if one ends meanwhile, it starts the others again without it. It does the like for peers that are gone.
+// It watches them until ctx ends.
 func awaitStewards(ctx, starting context.Context, n *localnet.Network, c *client.Client) error {
 	stewards := n.All(localnet.Steward)
 	ended := make(chan *localnet.Node, len(stewards)) // none is started again once it has ended
@@ -133,8 +142,18 @@ func awaitStewards(ctx, starting context.Context, n *localnet.Network, c *client
 	defer writing.Wait()
 	starting, cancel := context.WithCancel(starting)
 	defer cancel()
-	written := make(chan error, 1)
+	written, stuck := make(chan error, 1), make(chan error, 1)
 	writing.Go(func() { written <- awaitWrites(starting, n, c) })
+	diagnose := func() { stuck <- awaitStuck(starting, n) }
+	writing.Go(diagnose)
+	restart := func() error {
+		others := n.StopStewards()
+		if err := startNodes(n, others); err != nil {
+			return err
+		}
+		watch(ctx, n, others, report)
+		return nil
+	}
 
 	for told := 0; ; {
 		if err := n.CheckCouncil(); err != nil {
@@ -151,12 +170,20 @@ func awaitStewards(ctx, starting context.Context, n *localnet.Network, c *client
 			return err
 		case node := <-ended:
 			if n.Miss(node, errors.New("cannot start")); len(n.LostStewards) > told && n.CheckCouncil() == nil {
-				others := n.StopStewards()
-				if err := startNodes(n, others); err != nil {
+				if err := restart(); err != nil {
 					return err
 				}
-				watch(ctx, n, others, report)
 			}
+		case err := <-stuck:
+			if !errors.Is(err, errPeersGone) {
+				return err
+			}
+			warn("%v, so they go on without those; blocks that only those held are lost", err)
+			n.PeersGone = true
+			if err := restart(); err != nil {
+				return err
+			}
+			writing.Go(diagnose)
 		}
 	}
 }

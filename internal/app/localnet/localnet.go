@@ -96,7 +96,9 @@ type Network struct {
 	changes []proof.Succession // of council, as far as any steward's folder knew when the network was opened
 	knowing string             // that folder
 
-	ports ports.Pool
+	ports     ports.Pool
+	PeersGone bool // the stewards have heard every peer that is left, and are not to wait for the rest
+
 	lock  io.Closer // on the folder
 	claim io.Closer // on the network's id; nil until that is known
 }
@@ -220,7 +222,7 @@ func (n *Network) resume() (err error) {
 				continue
 			}
 			// A change of council is signed, with its addresses. Such a steward cannot start until its port is free, and is missed like any other.
-			if displaced = append(displaced, node); len(n.changes) == 0 || n.council().Seat(node.seated()) < 0 {
+			if displaced = append(displaced, node); len(n.changes) == 0 || n.Council().Seat(node.seated()) < 0 {
 				moved = append(moved, addr)
 			}
 		}

@@ -115,8 +115,8 @@ func (n *Network) isMissed(node *Node) bool {
 	return slices.ContainsFunc(slices.Concat(n.LostStewards, n.AwaitedStewards), func(s LostSteward) bool { return s.Name == node.Name })
 }
 
-// council returns the present council.
-func (n *Network) council() proof.Council {
+// Council returns the present council.
+func (n *Network) Council() proof.Council {
 	if len(n.changes) == 0 {
 		return n.Genesis.Stewards
 	}
@@ -126,7 +126,7 @@ func (n *Network) council() proof.Council {
 // HasRetired reports whether a steward is known to have had a seat, and has none now. One of whom no council knows may be in a later one.
 func (n *Network) HasRetired(id proof.Key) bool {
 	served := n.Genesis.Stewards.Seat(id) >= 0 || slices.ContainsFunc(n.changes, func(c proof.Succession) bool { return c.Stewards.Seat(id) >= 0 })
-	return served && n.council().Seat(id) < 0
+	return served && n.Council().Seat(id) < 0
 }
 
 // CheckCouncil says why the ledger cannot go on, if a steward is awaited or the present council has no quorum
@@ -138,7 +138,7 @@ func (n *Network) CheckCouncil() error {
 			missed = append(missed, fmt.Sprintf("%s %v", s.Name, s.Why))
 		}
 	}
-	if council := n.council(); len(council)-len(missed) < council.Quorum() {
+	if council := n.Council(); len(council)-len(missed) < council.Quorum() {
 		return fmt.Errorf("too few stewards can serve: %s", strings.Join(missed, "; "))
 	} else if len(n.AwaitedStewards) > 0 {
 		return errors.New(strings.Join(missed[:len(n.AwaitedStewards)], "; "))

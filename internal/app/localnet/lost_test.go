@@ -195,7 +195,7 @@ func TestASuccessorOfWhomNoFolderKnowsHasNotRetired(t *testing.T) {
 func TestAStewardWhosePortIsTakenAfterAReplacementIsFoundOrMissed(t *testing.T) {
 	n, successor := replaceASteward(t, func(*Network) error { return nil })
 	n = open(t, n.Dir)
-	node, seat := n.All(Steward)[0], n.council()[n.council().Seat(successor)]
+	node, seat := n.All(Steward)[0], n.Council()[n.Council().Seat(successor)]
 	if node.Consensus != seat.Consensus && !n.isMissed(node) {
 		t.Errorf("it listens at %s, and the others would wait for it at %s", node.Consensus, seat.Consensus)
 	}

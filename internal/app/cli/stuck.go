@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/protocol/common/council"
+	"lanternpost.org/lanternpost/internal/transport"
+	"lanternpost.org/lanternpost/internal/wire"
+	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
+)
+
+// errPeersGone reports stewards that wait for peers of which nothing is left.
+var errPeersGone = errors.New("the stewards wait for peers whose folders are gone, and have heard all the others")
+
+// awaitStuck returns once the stewards of a local network are in a wait that only an operator can end, or ctx is done.
+// The error is errPeersGone, or else wraps errNoLedger and has the stewards' own words.
+func awaitStuck(ctx context.Context, n *localnet.Network) error {
+	node, err := transport.New(transport.Config{Network: n.Genesis.Network, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	link, stewards, timing := rpc.NewLink(ctx, node), n.Council(), &n.Genesis.Timing
+	// A wait must be seen twice, a lease apart. A peer that answered the first time has sent several heartbeats by the second.
+	for waited, allAnswered := false, false; ; {
+		if err := pause(ctx, timing.Lease.Std()); err != nil {
+			return err
+		}
+		answers := council.AskWaiting(link, stewards, waitingTimeout)
+		forPeers := blocks(stewards, answers, func(w wire.Wait) bool { return w == wire.WaitForPeers })
+		forLedger := blocks(stewards, answers, func(w wire.Wait) bool {
+			return w == wire.WaitForLedger || w == wire.WaitForked || w == wire.WaitContradicted
+		})
+		switch {
+		case forPeers && allAnswered:
+			return errPeersGone
+		case forLedger && waited, forPeers && n.HasEndedPeer() && waited: // such a peer may hold an epoch that the stewards lack
+			return fmt.Errorf("%w. %s", errNoLedger, strings.TrimSuffix(strings.Join(council.ExplainAll(stewards, answers), " "), "."))
+		}
+		waited, allAnswered = forPeers || forLedger, forPeers && n.AllPeersAnswer(link, waitingTimeout)
+	}
+}
+
+// blocks reports whether so many stewards are in some sort of wait that the rest have no quorum.
+func blocks(stewards proof.Council, answers map[proof.Key]*wire.Waiting, is func(wire.Wait) bool) bool {
+	waiting := 0
+	for _, answer := range answers {
+		if is(answer.Wait) {
+			waiting++
+		}
+	}
+	return len(stewards)-waiting < stewards.Quorum()
+}
