@@ -22,14 +22,6 @@ func (s *steward) keepClock() {
 	}
 }
 
-// clockOffset returns how far this steward's clock is ahead of the running time, or zero if that has yet to begin.
-func (s *steward) clockOffset() record.Offset {
-	if running, ok := s.engine.RunningTime(); ok {
-		return record.Offset(proof.At(s.Now()) - running)
-	}
-	return 0
-}
-
 func (s *steward) showClock() error {
 	running, ok := s.engine.RunningTime()
 	shows := s.Now()

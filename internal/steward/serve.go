@@ -129,8 +129,10 @@ func (s *steward) answerFromLedger(from proof.Key, request wire.Message) (wire.M
 func (s *steward) submit(m *wire.Submit) error {
 	checked, err := m.Tx.Check(s.Genesis)
 	if err == nil {
-		clock := s.clockOffset()
-		err = ledger.Query(s.read, func(l *ledger.State) error { return cmp.Or(l.Check(checked), l.PutOff(&m.Tx, clock)) })
+		running, _ := s.engine.RunningTime() // without one it takes no transaction anyway
+		err = ledger.Query(s.read, func(l *ledger.State) error {
+			return cmp.Or(l.Check(checked), l.PutOff(&m.Tx, proof.At(s.Now()), running))
+		})
 	}
 	if err != nil {
 		return stewardship.Refusal(err)

@@ -54,6 +54,7 @@ func (s *State) NextDeadline() (deadline proof.Time, ok bool) {
 	byDate(s.dates.next())
 	byDate(s.turns.next())
 	byDate(s.nextRecovery())
+	byDate(s.calendar.heldUntil, s.leaps.coming.To != 0)
 	byDate(s.beacon.renewed.Add(s.timing.Heartbeat), s.beacon.spent && !s.beacon.collecting)
 	byDate(s.beacon.closesAt, s.beacon.closesAt != 0)
 	byUptime(s.waits.next())

@@ -91,10 +91,10 @@ func (s *State) indexLeaps() {
 // ErrDateBehind reports a transaction that is put off, and can be sent again later.
 var ErrDateBehind = errors.New("the ledger's date is behind the stewards' clocks, as it is after an outage")
 
-// PutOff says why a steward does not yet hand in a transaction that the ledger would accept. Its clock is so far ahead of the running time.
+// PutOff says why a steward does not yet hand in a transaction that the ledger would accept. Its clock shows one time when the running time is another.
 //
 // Below level 8 a recovery key that is added while the date is behind would work early, and the rule that lets it in is released.
-func (s *State) PutOff(tx *record.Tx, clock record.Offset) error {
+func (s *State) PutOff(tx *record.Tx, shows, running proof.Time) error {
 	b, amends := tx.Body.(*record.Amend)
 	if !amends || b.Recovery == nil || s.Level() >= record.Level8 {
 		return nil
@@ -102,9 +102,11 @@ func (s *State) PutOff(tx *record.Tx, clock record.Offset) error {
 	if old := s.entryOf(b.Collection); old.Version == 0 || old.Recovery != nil && old.Recovery.Writer == b.Recovery.Writer {
 		return nil
 	}
-	if cal := &s.calendar; cal.wall <= cal.date && (clock-cal.date).Std() <= s.timing.Heartbeat.Std()+ClockTolerance {
+	cal := &s.calendar
+	held := cal.wall > cal.date && running <= cal.heldUntil.Add(proof.Duration(ClockTolerance)) // or else the next block begins with the leap
+	if unheard := record.Offset(shows-running) - cal.wall; !held && unheard.Std() <= s.timing.Heartbeat.Std()+ClockTolerance {
 		return nil
 	}
-	until := s.calendar.wall.From(max(s.calendar.heldUntil, s.clock.now)).Std().UTC().Format(time.RFC3339)
+	until := max(cal.wall.From(cal.heldUntil), shows).Std().UTC().Format(time.RFC3339)
 	return fmt.Errorf(`%w, so a recovery key can be added only after %s, or once the stewards have run "lanternpost raise-level 8"`, ErrDateBehind, until)
 }

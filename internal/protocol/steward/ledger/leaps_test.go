@@ -73,7 +73,7 @@ func TestBelowLevel8NoRecoveryKeyIsHandedInWhileTheDateIsBehind(t *testing.T) {
 	n.registerCollection(guardedOwner, 0)
 	const outage = 5 * time.Hour
 	expect := func(when string, clock time.Duration, want error) {
-		if err := n.PutOff(n.addition(), record.Offset(clock.Milliseconds())); !errors.Is(err, want) {
+		if err := n.PutOff(n.addition(), n.now.Add(proof.Duration(clock)), n.now); !errors.Is(err, want) {
 			t.Errorf("%s: %v", when, err)
 		}
 	}
@@ -81,9 +81,8 @@ func TestBelowLevel8NoRecoveryKeyIsHandedInWhileTheDateIsBehind(t *testing.T) {
 	expect("before the clocks are shown", outage, ErrDateBehind)
 	n.setClocks(n.stewards, outage)
 	expect("in the hold", outage, ErrDateBehind)
-	n.run(n.g.Timing.Charter.Std() / 2)
-	n.block()
-	expect("after the hold", outage, nil)
+	n.now = n.now.Add(n.g.Timing.Charter/2 + n.g.Timing.Lease)
+	expect("after the hold, though no block has come", outage, nil)
 }
 
 func TestTheRiseToLevel8RestartsTheWaitsThatALeapHasCutAndStopsNoKey(t *testing.T) {
