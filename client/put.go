@@ -18,8 +18,8 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// PutOptions makes a write conditional. After a retry, any write may appear twice in the block's log,
-// but a conditional one only with nothing between. A condition is refused, and not judged,
+// PutOptions makes a write conditional. A write that a rival has finished may appear twice in a row
+// in the block's log. A condition is refused, and not judged,
 // if the cohort has nothing as new as the client's floor and no gap accounts for that.
 type PutOptions struct {
 	// IfRevision and IfAbsent keep a write from replacing a revision that the writer has not seen. The gain was not measured. They
@@ -133,7 +133,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)
 	case !allowed:
-		return nil, fmt.Errorf("%w: this key neither owns collection %s nor has its owner's grant", ErrForbidden, c.collection.Short())
+		return nil, c.errNoWriter()
 	}
 	call, copies := c.network.newCall(ctx), c.network.config.Genesis.CohortSize
 	defer func() { call.end(len(data), err) }()
@@ -170,6 +170,8 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		change.Parent = o.IfRevision
 	}
 	w.Change, w.Patient, w.Bulk = change, call.patient(), o.Bulk
+	w.AtLevel8 = func() bool { return c.network.seemsAtLevel8(ctx) }
+	w.Unfinished = func(signed proof.Revision) { _ = c.floors.Raise(unfinishedFloor(id), signed) } // the write fails either way
 	var disapproval error
 	if o.Approve != nil {
 		w.Approve = func() bool {
