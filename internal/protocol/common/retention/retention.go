@@ -2,7 +2,7 @@
 //
 // An order is a revision: a tombstone, or one that hides older revisions. It erases nothing. Only a later revision with
 // KeepFrom does, and members vote for that only once the order has stood for the collection's retention. The wait is counted
-// from the order's stamp, which no writer can backdate. Members and clients go by the same rules, which are here.
+// from the order's stamp, which no writer can backdate, in the time for which the ledger has run. Members and clients go by the same rules, which are here.
 //
 // See journal/retention.md.
 package retention
@@ -13,6 +13,7 @@ import (
 
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/internal/wire/shelf"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -92,7 +93,12 @@ func (r Rules) Period() proof.Duration { return r.Entry.Retention.Under(r.Timing
 // so to replace a stolen key stops all that the thief has ordered, even what nobody has found.
 func (r Rules) Void(name string, o Order) bool {
 	scope, writes := r.Entry.ScopeOf(o.Writer, r.Date)
-	return o.Disowned || !writes || o.Stamped != 0 && o.Stamped < r.Entry.GrantedAt(o.Writer) || o.Hides && !scope.Prunes || !scope.Covers(name, &proof.Change{Deleted: true})
+	return o.Disowned || !writes || o.Stamped != 0 && o.Stamped < r.Entry.GrantedAt(o.Writer) || o.Hides && !scope.Prunes || !r.covers(scope, name, &proof.Change{Deleted: true})
+}
+
+// covers is [record.Scope.Covers], which from level 8 extends to what S3 keeps for the objects under the prefix.
+func (r Rules) covers(scope record.Scope, name string, change *proof.Change) bool {
+	return scope.Covers(name, change) || !r.PutOff && shelf.Grants(scope.Prefix, name)
 }
 
 // Given returns the latest time at which an order can have been stamped, or the present if it has no stamp yet.
@@ -133,7 +139,7 @@ func (r Rules) Erasable(name string, orders []Order) proof.Revision {
 // Check says why a member may not vote for a change by a writer of the collection. It calls standing only for one that erases.
 func (r Rules) Check(bid *proof.Bid, change *proof.Change, standing func() ([]Order, error)) error {
 	switch scope, _ := r.Entry.ScopeOf(bid.Writer(), r.Date); {
-	case !scope.Covers(bid.Name, change):
+	case !r.covers(scope, bid.Name, change):
 		return fmt.Errorf("%w: this key's grant is only for names that begin with %q", wire.ErrForbidden, scope.Prefix)
 	case change == nil || !change.IsOrder():
 		return nil
