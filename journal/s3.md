@@ -56,6 +56,27 @@ The front end takes a call that it does not know for the plain one on that path.
 | After a write-off every read was a 503 for good. | A gap on one block is passed over once a listing of that block no longer reports it. | Reading the accepted term in the gateway, which would repeat the client's rule. |
 | One upload that could not fit spent 98% of a quota. | Large bodies ask for the usage, and count those that the stewards have not yet. | Asking for every put, which would put the stewards in the way of small ones. |
 
+## What the front end leaves unchecked
+
+A list of accepted headers is not enough, since the front end reads some of those loosely. We read its source against each entry.
+
+| problem | chosen | not chosen, and why |
+|---|---|---|
+| It takes the end of its input for the end of a body in signed chunks, with the last chunk unchecked. | Its input never ends: the last read is an error. So only the closing chunk, which it does check, ends a body. | A decoder of our own would repeat its signatures, trailers and two dozen errors. |
+| It takes an empty ETag for none, and a list for one. | The gateway reads those headers itself. | Refusing a malformed date in a copy's condition. We built that, and four of versitygw's tests showed that S3 ignores one. |
+| It ignores headers that a presigned link has in its query. | They become headers once the signature is checked. The only call to the back end between the two is for the bucket's ACL. | Setting them before: they would then count as unsigned. |
+| It has no timeouts. | When all connections are taken, the one that has gone longest without a signed request is closed. | A timeout: a stranger can open connections again faster than any that a real client would bear. |
+
+## Writes that are still on their way
+
+| problem | chosen | not chosen, and why |
+|---|---|---|
+| A small put can be saved beneath the delete of another version, or twice. | From level 8 the delete seals the log. Below it, every write to an object is conditional, and an order is given only over a log in which all are. | No order at all below level 8: nothing would give it later. Conditional writes at every level: they take turns, and racing gateways get 503s. |
+| A large put that is overtaken has an unknown outcome. In 10 of 10 such races it got a 503. | If a sealed log has another revision in its place, it is made again, and a body of up to 1 MiB is stored again if `gc` has freed it. 10 of 10 then got 200. | |
+| A bucket's delete spans blocks. | It keeps its own gateway's puts out, lists once more after its tombstone, and makes the bucket again if it finds an object. | A fresh read of the bucket for every put, which would send all puts through one cohort. |
+| A grant's prefix does not cover the names of uploads and parts. | From level 8, an id ends with a hash of the prefix, which members check. | Covering all parts would let one writer forge another's. Parts under the object's name would be unknown to an older `gc`, which would erase their chunks. |
+| A second gateway does not know what the first has just stored. | An upload of over a tenth of what is left waits for a newer count. | Waiting always: each part of 8 MiB would take up to 12 s. |
+
 ## Speed
 
 [The figures](../docs/performance.md#s3) miss the aims. On four cores, the peers took two thirds of the processor time that they and the gateway used, for small and large objects alike. Of the gateway's time on a large put, 38% sends the copies, and 15% is MD5 and SHA-256.

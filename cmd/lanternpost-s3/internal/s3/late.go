@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -25,6 +26,26 @@ func (g *gateway) isSealed() bool {
 // isChain reports whether nothing can come between the revisions of a log, sealed or not. A conditional write finishes whatever is beneath it.
 func isChain(log []*client.Block) bool {
 	return !slices.ContainsFunc(log, func(b *client.Block) bool { return !b.Proof.Proposal.Conditional })
+}
+
+// settle turns the unknown outcome of a conditional write into a conflict, if a sealed log shows that another has taken its place.
+// It can then be saved neither above that one, for its condition, nor beneath it, for the seal. So it is safe to make again.
+func (w *write) settle(outcome error) error {
+	if !errors.Is(outcome, client.ErrUnknown) || !w.sealed || w.gap {
+		return outcome
+	}
+	versions, log, err := w.history(w.name, client.LogOptions{Final: true, Hidden: true})
+	if err != nil || !isSupplanted(w.version, w.revision, versions, log) {
+		return outcome
+	}
+	return client.ErrConflict
+}
+
+// isSupplanted reports whether a log goes on beyond a revision, and is sure never to have had a version that was to follow that.
+func isSupplanted(version archive.VersionID, base proof.Revision, versions []stated, log []*client.Block) bool {
+	return len(log) > 0 && log[0].Revision.After(base) &&
+		!slices.ContainsFunc(versions, func(v stated) bool { return v.Version == version }) &&
+		!slices.ContainsFunc(log, func(b *client.Block) bool { return b.Proof.Proposal.KeepFrom.After(base) }) // it may have been erased
 }
 
 // affirm is for a request that has nothing to do to a block, as that is at a revision. It makes sure that no earlier write can still change that.

@@ -92,17 +92,23 @@ func (s *signedChunks) Read(p []byte) (int, error) {
 	return s.tail.Read(p)
 }
 
-// A finalReader repeats the first error of another, and asks it no more. The front end's readers report a fault only once.
+// A finalReader holds a body to its announced length. It repeats the first error, and reads no further, since the front end's readers report a fault only once.
 type finalReader struct {
 	from io.Reader
+	left int64
 	err  error
 }
 
 func (r *finalReader) Read(p []byte) (n int, _ error) {
-	if r.err == nil {
-		if n, r.err = r.from.Read(p); errors.Is(r.err, io.ErrUnexpectedEOF) {
-			r.err = s3err.GetAPIError(s3err.ErrIncompleteBody)
-		}
+	if r.err != nil {
+		return 0, r.err
+	}
+	n, r.err = r.from.Read(p)
+	switch r.left -= int64(n); {
+	case errors.Is(r.err, io.ErrUnexpectedEOF):
+		r.err = s3err.GetAPIError(s3err.ErrIncompleteBody)
+	case r.left < 0 && r.err == nil, r.left != 0 && r.err == io.EOF:
+		r.err = s3err.GetAPIError(s3err.ErrContentLengthMismatch)
 	}
 	return n, r.err
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"lanternpost.org/lanternpost/archive"
+	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -47,7 +49,7 @@ func refuseSecret(key string, b *body) error {
 // store uploads a body for the object with a name, and makes it r's content.
 // The front end reports a bad signature or hash by failing the last read, so nothing may be saved before this returns.
 func (g *gateway) store(name string, b body, r *record) (err error) {
-	b.Reader = &finalReader{from: b.Reader}
+	b.Reader = &finalReader{from: b.Reader, left: *b.length}
 	if value(b.length) > maxObjectBytes {
 		return s3err.GetAPIError(s3err.ErrEntityTooLarge)
 	} else if err := refuseSecret(r.Key, &b); err != nil {
@@ -69,25 +71,35 @@ func (g *gateway) store(name string, b body, r *record) (err error) {
 		return err
 	}
 	r.content, err = g.archive.UploadContent(g.ctx, name, summed, !b.isPart)
-	if r.size = r.content.Size(); err == nil && b.length != nil && *b.length != r.size {
-		return s3err.GetAPIError(s3err.ErrContentLengthMismatch)
-	}
+	r.size = r.content.Size()
 	if r.ETag = backend.GenerateEtag(tag); b.sum.Algorithm != "" {
 		r.Checksum = checksum{b.sum.Algorithm, types.ChecksumTypeFullObject, summed.Sum()}
 	}
 	return err
 }
 
-// put stores a body, and commits it.
+// put stores a body, and commits it. One that fits in a block is kept until then, so that it can be stored again.
 func (w *write) put(b body, r *record) (err error) {
+	var kept bytes.Buffer
 	if value(b.length) > proof.MaxBlockBytes {
 		if err := w.reserve(); err != nil {
 			return err
 		}
+	} else if value(b.length) > archive.MaxInlineBytes {
+		kept.Grow(int(*b.length))
+		b.Reader = io.TeeReader(b.Reader, &kept)
 	}
 	b.sum.Algorithm = cmp.Or(b.sum.Algorithm, types.ChecksumAlgorithmCrc64nvme)
 	if err = w.store(w.name, b, r); err == nil {
 		err = w.commit(r, true)
+	}
+	if errors.Is(err, archive.ErrChunkGone) && !errors.Is(err, client.ErrUnknown) && kept.Len() > 0 { // gc has freed them while the write was held up
+		if b.Reader, err = &kept, w.look(); err == nil {
+			err = w.store(w.name, b, r)
+		}
+		if err == nil {
+			err = w.commit(r, true)
+		}
 	}
 	if err != nil && r.content.HasChunks() {
 		_ = w.reserve() // the request has failed in any case

@@ -153,7 +153,7 @@ func (w *write) save(b *bucket, r *record, uploaded bool) error {
 		c.Options.PruneThrough = w.revision
 	}
 	if w.isExclusive(r) {
-		return w.commitRecord(r, c)
+		return w.settle(w.commitRecord(r, c))
 	}
 	return w.putRecord(w.name, r, c.Options)
 }
