@@ -21,6 +21,11 @@ func (a *Archive) Reclaim(ctx context.Context, only string) (client.Reclaimed, e
 	return a.caller.Reclaim(ctx, a.layout(ctx), only)
 }
 
+// ReclaimChunks is to be called in place of Tend after a prune that has erased revisions at once. See [client.Client.ReclaimChunks].
+func (a *Archive) ReclaimChunks(ctx context.Context, name string) (client.Reclaimed, error) {
+	return a.caller.ReclaimChunks(ctx, a.layout(ctx), name)
+}
+
 // Tend is to be called after a folder has been deleted or pruned. It hides the chunks that the folder no longer needs, and begins their
 // retention. Otherwise the next Reclaim does that, and the space comes back that much later.
 func (a *Archive) Tend(ctx context.Context, name string) (client.Reclaimed, error) {

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** After the manifests were erased the command only tended the chunks, which it took for an add under way.
 
-**Fix.** A prune that erases runs the whole sweep for that name. If anything is left, `erased` is false and it exits with 4.
+**Fix.** A prune that erases runs a sweep for that name's chunks, which leaves its other orders waiting. If anything is left, `erased` is false and it exits with 4.
 
 **Cost.** Such a prune of a folder lists the collection.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/archive"
@@ -227,6 +228,10 @@ func (g *globals) refusePart(ctx context.Context, c *client.Client, name string)
 		return errors.Is(err, client.ErrAbsent)
 	}
 	if !isAbsent(name) {
+		return nil
+	}
+	log, err := c.AllowCaveats().LogWith(ctx, name, client.LogOptions{Hidden: true})
+	if err != nil && !errors.Is(err, client.ErrAbsent) || slices.ContainsFunc(log, func(b *client.Block) bool { return !b.Deleted }) {
 		return nil
 	}
 	if bucket, ok := strings.CutPrefix(strings.TrimRight(name, "/"), shelf.Objects); ok && !strings.Contains(bucket, "/") && !isAbsent(shelf.Name(c.Collection(), shelf.Buckets+bucket)) {

@@ -118,7 +118,7 @@ func (g *globals) tend(ctx context.Context, c *client.Client, name string) error
 
 // eraseChunks follows a prune that has erased a name's revisions at once.
 func (g *globals) eraseChunks(ctx context.Context, c *client.Client, name string) error {
-	if err := g.sweepChunks(ctx, c, name, (*archive.Archive).Reclaim); err != nil {
+	if err := g.sweepChunks(ctx, c, name, (*archive.Archive).ReclaimChunks); err != nil {
 		return fmt.Errorf(`%w: the revisions are erased, but some of their files' bytes may be left, so run "lanternpost erase" for that name: %v`, client.ErrRefused, err)
 	}
 	return nil

@@ -14,11 +14,13 @@ import (
 // A sweep ends with a balance. What it has not erased is needed, or waits for a date that is still to come. All else is a [Doubt].
 
 var (
-	errVoid      = errors.New(`an order on it is void, and erases nothing; if you mean it, delete or prune it yourself`)
-	errNoStamp   = errors.New("its order has got no stamp, so its wait has not begun; if the stewards are running, give the order again")
-	errLeft      = errors.New("its order is due, and has not been carried out")
-	errStillHeld = errors.New("some of its chunks are kept, since another block that is deleted or pruned names them until its own order is carried out")
-	errNoUser    = errors.New("these chunks are kept, since no name is known to have stored them")
+	errVoid        = errors.New(`an order on it is void, and erases nothing; if you mean it, delete or prune it yourself`)
+	errNoStamp     = errors.New("its order has got no stamp, so its wait has not begun; if the stewards are running, give the order again")
+	errLeft        = errors.New("its order is due, and has not been carried out")
+	errStillHeld   = errors.New("some of its chunks are kept, since another block that is deleted or pruned names them until its own order is carried out")
+	errMayNotOrder = errors.New("its chunks are left to the gc of a key that may prune all names")
+	errWaits       = errors.New("some of its chunks have to wait out the retention, or are in doubt")
+	errNoUser      = errors.New("these chunks are kept, since no name is known to have stored them")
 )
 
 func (s *Sweep) doubt(name string, why error) {
@@ -42,7 +44,7 @@ func (s *Sweep) report(m *marks, erasing bool) {
 		if erasing && b.erasable.After(b.keepFrom) && s.mayOrder(b) {
 			s.doubt(b.name, errLeft)
 		}
-		if erasing && s.isAtOnce() && b.hasContent(later(b.ordered, b.keepFrom), reachOf(b.asks, every)) {
+		if erasing && s.isAtOnce() && !(s.ChunksOnly && b.name == s.Only) && b.hasContent(later(b.ordered, b.keepFrom), reachOf(b.asks, every)) {
 			s.doubt(b.name, errVoid)
 		}
 	}
@@ -66,6 +68,8 @@ func (s *Sweep) finish(chunks []*block, m *marks, erasing bool) Result {
 			}
 		case c.err == nil && need == going && erasing && !explained && s.isAtOnce():
 			s.doubt(s.Only, errStillHeld)
+		case c.err == nil && need == unnamed && erasing && !explained && s.ChunksOnly && c.hasContentFrom(later(c.keepFrom, fence)):
+			s.doubt(s.Only, errWaits)
 		case c.err == nil && need == waiting && c.erasable.After(c.keepFrom):
 			s.wait(c.weightBelow(c.ordered)-c.weightBelow(c.keepFrom), s.nextOf(users...))
 		case s.account(c) && erasing && !explained && c.erasable.After(c.keepFrom) && !c.hasContentFrom(c.erasable):
@@ -88,7 +92,7 @@ func (s *Sweep) account(b *block) bool {
 		s.wait(b.weightBelow(b.ordered)-b.weightBelow(b.keepFrom), s.nextOf(b))
 	}
 	if slices.ContainsFunc(s.waitingOrders(b), func(o retention.Order) bool {
-		return o.Stamped == 0 && o.Below.After(b.erasable) && s.Rules.Date > b.revisions[b.placeOf(o.Revision)].written.Add(s.Rules.Period()+4*s.Rules.Timing.Stamp)
+		return o.Stamped == 0 && s.Rules.Period() > 0 && o.Below.After(b.erasable) && s.Rules.Date > b.revisions[b.placeOf(o.Revision)].written.Add(s.Rules.Period()+4*s.Rules.Timing.Stamp)
 	}) {
 		s.doubt(b.name, errNoStamp)
 	}

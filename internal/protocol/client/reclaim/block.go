@@ -78,7 +78,9 @@ func (s *Sweep) read(name string) *block {
 			b.tags = append(b.tags, tag(new(ids[o.Revision])[len(tag{}):]))
 		}
 	}
-	b.erasable = s.Rules.Erasable(name, b.orders)
+	if !s.ChunksOnly || name != s.Only {
+		b.erasable = s.Rules.Erasable(name, b.orders)
+	}
 	return b
 }
 

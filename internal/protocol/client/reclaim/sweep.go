@@ -22,6 +22,7 @@ type Sweep struct {
 	Scope      record.Scope // of the key that writes
 	SawGap     func() bool  // if it is set, it reports whether any listing of the Collection has had a gap
 	Only       string       // if it is set, the one block that is changed, with its chunks
+	ChunksOnly bool         // the orders on Only itself are not carried out
 	PutOff     error        // if it is set, why logs are not final, so that a cancel or a manifest may yet be saved beneath an erasure
 
 	// These are for Cancel, Disown and Orders. Rewrite is [Collection.Write] with changed content, and is needed if the Layout has [Objects].
@@ -47,7 +48,11 @@ func (s *Sweep) Run() (Result, error) {
 		return Result{}, err
 	}
 	chunks = slices.DeleteFunc(chunks, func(c *block) bool {
-		return !s.mayOrder(c) || s.Only != "" && !slices.ContainsFunc(m.users[c.space], s.wants)
+		wanted := s.Only == "" || slices.ContainsFunc(m.users[c.space], s.wants)
+		if wanted && !s.mayOrder(c) && s.Only != "" && m.needs[c.id] <= going {
+			s.doubt(s.Only, errMayNotOrder)
+		}
+		return !wanted || !s.mayOrder(c)
 	})
 	condemned := s.tend(chunks, m)
 	if s.PutOff != nil && !s.isAtOnce() {
