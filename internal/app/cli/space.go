@@ -104,7 +104,7 @@ func errOfKept(r client.Reclaimed) error {
 	}
 	advice := "it is safe to try again"
 	if errors.Is(errors.Join(r.Kept...), client.ErrBelowLevel8) {
-		advice = `"lanternpost erase" still works for what must not wait`
+		advice = `until then, "lanternpost erase" still works for a block or a whole folder that has been deleted`
 	} else if errors.Is(errors.Join(r.Kept...), client.ErrListingOnly) {
 		advice = `if you have never copied those folders with "get" and "put", give --trust-listing`
 	}
@@ -118,7 +118,7 @@ func (g *globals) tend(ctx context.Context, c *client.Client, name string) error
 
 // eraseChunks follows a prune that has erased a name's revisions at once.
 func (g *globals) eraseChunks(ctx context.Context, c *client.Client, name string) error {
-	if err := g.sweepChunks(ctx, c, name, (*archive.Archive).Reclaim); err != nil {
+	if err := g.sweepChunks(ctx, c, name, (*archive.Archive).ReclaimChunks); err != nil {
 		return fmt.Errorf(`%w: the revisions are erased, but some of their files' bytes may be left, so run "lanternpost erase" for that name: %v`, client.ErrRefused, err)
 	}
 	return nil
