@@ -24,12 +24,16 @@ func (l *heldLink) Ask(to proof.Contact, request wire.Message, timeout time.Dura
 }
 
 // mayHold returns the link for one write, which with some chance is held for long enough for orders to come due.
-func (s *shelf) mayHold(chance float64) rpc.Link {
-	if !s.chance(chance) {
+func (s *shelf) mayHold(name string) rpc.Link {
+	if name != sweptFolder && name != sweptCopy || !s.chance(0.15) {
 		return s.t.Link()
 	}
 	return &heldLink{s.t.Link(), func() {
 		s.note("held proof", s.client)
+		if s.chance(0.5) { // another writer overtakes it, and finishes nothing
+			other := s.newClient()
+			other.spawn(time.Minute, func(t *task) { _, _ = other.quorum.Write(t.Link(), s.request(name, proof.Change{}, nil)) })
+		}
 		s.t.sleep(s.upTo(40 * time.Second))
 	}}
 }
@@ -45,6 +49,27 @@ func (w *world) judgeOnce(again *proof.Proposal) {
 			if o.Name == first.Name && o.ID != first.ID && o.Parent == first.Revision && again.Revision.After(o.Revision) {
 				w.violate("a write was read as %v and replaced by %v, and can be proven again as %v", first.Revision, o.Revision, again.Revision)
 			}
+		}
+	}
+}
+
+// takenAsFinal notes a log that a sweep is given, and passes it on.
+func (j *sweepJudge) takenAsFinal(log []proof.Verified, gap proof.Gap, err error) ([]proof.Verified, proof.Gap, error) {
+	if err == nil && len(log) > 0 {
+		j.final = append(j.final, log)
+	}
+	return log, gap, err
+}
+
+// judgeLateness requires that a revision that has just been saved lies beneath no such log that lacks it.
+func (j *sweepJudge) judgeLateness(saved proof.Ref) {
+	for _, log := range j.final {
+		if log[0].Ref().Block == saved.Block && log[0].Revision().After(saved.Revision) && !j.truth.hidden(saved.Block, saved.Revision) &&
+			!slices.ContainsFunc(log, func(v proof.Verified) bool {
+				return v.Ref() == saved || v.Proof().Proposal.KeepFrom.After(saved.Revision)
+			}) {
+			j.violate("%v is saved, though a sweep has gone by a log that lacks it, beneath %v", saved.Revision, log[0].Revision())
+			return
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 type unsealed struct{ *shelf }
 
 func (u unsealed) Log(name string) ([]proof.Verified, proof.Gap, error) {
-	return reclaim.OrEmpty(u.quorum.Log(u.t.Link(), u.block(name), u.floor(u.block(name))))
+	return u.judge.takenAsFinal(u.plainLog(name))
 }
 
 func TestASweepWithoutItsSealIsCaught(t *testing.T) {
