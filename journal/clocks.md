@@ -87,5 +87,5 @@ Shifting the clock inside the programs alone made nodes stop answering datagrams
 
 - A reader whose own clock is ahead by more than a charter has left calls unstamped proofs from level 4 unanchored, and searches for a route at every call.
 - The ledger follows a long leap only if [most peers show it too](bugs/stewards-32.md). If they do, the charters issued meanwhile expire as far ahead, and a client may go by their routes for that long. It no longer lets their members [backdate a proof](bugs/stewards-21.md).
-- After a real outage of over an eighth of a charter's life, stamps are dated early by its length, for half a charter's life.
+- After a real outage of over an eighth of a charter's life, stamps are dated early by its length, for half a charter's life. [The retention allows for that](leaps.md).
 - Below level 7, one lying steward can [hand in an invitation](bugs/stewards-1200.md) that expired in an outage, before the ledger has learned the time.

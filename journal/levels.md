@@ -57,6 +57,8 @@ The wait of a peer that keeps filling up (level 6) stays at level 7. A peer that
   It never merges cohorts, pushes findings out or forgets a peer: those stories were from 0.25 to 7 MB each. One pinned hash of a random history was not enough, since it changes with the test's helpers.
 - **The recording of level 6** has 186 stories from `7748687b`'s tests: 37,960 blocks in 4 MB. In a checkout of that release, `network.block` and `network.try` noted each block's time and transactions, up to 1,000 blocks or 150 kB a story. That release's ledger then replayed them, for the hashes.
   The genesis must name its level. Our first recording named none, which means the newest, and so differed from the first block on.
+- **The recording of level 7** was made in the same way from `73da3cd6`: 194 stories and 39,503 blocks in 3.9 MB, with deaths, stand-ins and a restore from a snapshot in the middle of each. The rules of `1c9103ec`, which changed level 7 in place, fail 193 of the stories.
+  The network that is kept of that release has ten peers, two of which were dead for 75 s.
 - **Late volunteers.** The simulator keeps a third of the peers off for 26 hours at the public timing. On real programs, half of the peers of a released network come late, and with `-previous` they run `7748687b` meanwhile.
 - **A released network.** Four stewards and eight peers that `7df0df12` filled, and most of which it then lost to `kill -9`, in 0.9 MB. Its tests also pass with the program's clock set two hours, one year and ten years ahead.
 - **A next release.** The go command's `-overlay` adds four files to the product, so that no hook for the test ships. A run makes about 6,500 calls in two minutes.

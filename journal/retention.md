@@ -24,7 +24,7 @@ The price is two writes for each chunk, and that an order on a live block repeat
 ## Whose clock
 
 The writer chooses a revision's seq, so it can backdate that. The wait therefore runs from the order's stamp, to the ledger's date, which leases carry. No peer's clock counts, and the client's decides only what it tries.
-After a long outage of the stewards [stamps are dated early](clocks.md#what-is-left), and the wait is then shorter by as much.
+After a long outage of the stewards stamps are dated early, and the date later leaps. [No wait counts a leap](leaps.md).
 
 ## Replacing the owner
 
