@@ -220,14 +220,16 @@ func (s *steward) pruneEpochs() {
 	var needed []proof.Epoch
 	var asOf proof.Term
 	s.read(func(l *ledger.State) { needed, asOf = l.Epochs(), l.Status().Epoch })
-	s.endorser.prune(needed, asOf)
+	if !s.replica.unchecked.Load() {
+		s.endorser.prune(needed, asOf)
+	}
 }
 
 // endorse exchanges signatures with the other stewards while any epoch lacks its quorum.
 func (s *steward) endorse() {
 	for retry := endorseRetry; ; {
 		added := s.endorser.added.next()
-		if s.replica.caughtUp.Load() && s.endorser.overgrown() { // a replay may yet turn out to be by other rules
+		if s.endorser.overgrown() {
 			s.pruneEpochs()
 		}
 		request := s.endorser.wanted()

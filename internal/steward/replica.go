@@ -27,7 +27,8 @@ type replica struct {
 
 	// unsigned are the epochs of a replay that has yet to be checked. Stewards that all ran a program with other rules would
 	// otherwise sign a second history, and drop their signatures on the first. It belongs to the calls of consensus.
-	unsigned []issued
+	unsigned  []issued
+	unchecked atomic.Bool // the state has come of such a replay
 
 	mu        sync.RWMutex
 	state     *ledger.State
@@ -90,6 +91,7 @@ func (m machine) signIssued() {
 		}
 	}
 	m.replica.unsigned = nil
+	m.replica.unchecked.Store(false)
 }
 
 // logBytesPerPeer is about what a peer and its seats take in a snapshot, so that checkpoints write no more than the log does.
@@ -115,6 +117,7 @@ func (m machine) Apply(b comet.Block) comet.Outcome {
 		return comet.Outcome{Halt: err}
 	}
 	r := &m.replica
+	r.unchecked.Store(b.Replayed)
 	txs, errs := m.parse(b.Txs)
 	result := comet.Outcome{Errs: errs}
 	r.mu.Lock()

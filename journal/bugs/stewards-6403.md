@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** An epoch was signed as its block was applied, and a difference shows only in a later block.
 
-**Fix.** The epochs of a replay are signed once all of it has had the outcomes on record. No signed epoch is pruned until the steward has caught up.
+**Fix.** The epochs of a replay are signed once all of it has had the outcomes on record. Until then no signed epoch is pruned either.
 
 **Cost.** None was measured.
 
