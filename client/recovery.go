@@ -12,6 +12,11 @@ import (
 // SetRecoveryKey gives a recovery key to a collection that has none. It works only after the retention, or a thief could add one
 // and erase everything. Until then another call replaces it, and one with the zero key withdraws it. After that it never changes.
 func (c *Client) SetRecoveryKey(ctx context.Context, key proof.Key) error {
+	if key != (proof.Key{}) {
+		if err := c.network.awaitDate(ctx); err != nil {
+			return err
+		}
+	}
 	changed, err := c.amend(ctx, func(known *record.Collection, b *record.Amend) (bool, error) {
 		b.Recovery = c.recoveryGrant(key)
 		return recoveryKeyOf(known) != key, nil

@@ -49,12 +49,3 @@ func PassedOn(c proof.Change, giver proof.Key) proof.Change {
 	}
 	return c
 }
-
-// Essence returns what a change has in common with the copy that [PassedOn] makes of it. Two changes with one essence are one write.
-func Essence(c proof.Change) proof.Change {
-	if Drops(&c) {
-		clear(c.ID[:markBytes])
-		c.Conditional = false
-	}
-	return c
-}
