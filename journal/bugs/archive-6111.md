@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Tests.** `taking-down.txtar` in `cmd/lanternpost` runs it again.
+**Tests.** `TestATakeoverThatIsCutShortLeavesTheNewHomeItsRights`, and `taking-down.txtar`, in `cmd/lanternpost`. Neither spends a quota, so only the run on real processes has shown the overdraft.
