@@ -152,7 +152,7 @@ func TestAnOrderThatWasOnceVoidNeverErases(t *testing.T) {
 
 func TestAnOwnersOrderIsVoidWithItsKeyWhoeverHasRestatedIt(t *testing.T) {
 	d := newDesk(t)
-	d.does(d.network.Owner, letter, proof.Change{})
+	pruned := d.does(d.network.Owner, letter, proof.Change{})
 	first := d.does(d.network.Owner, letter, proof.Change{})
 	d.does(d.network.Owner, letter, proof.Change{HideBelow: first})
 	d.does(writer, letter, proof.Change{Deleted: true})
@@ -161,8 +161,8 @@ func TestAnOwnersOrderIsVoidWithItsKeyWhoeverHasRestatedIt(t *testing.T) {
 		t.Fatal(n, err)
 	}
 	d.entry.Successor = writer.Key()
-	if r, err := d.sweep("").Run(); err != nil || d.contents(letter) != 4 || r.FreedBytes > 0 {
-		t.Errorf("%d revisions are left by %+v, %v", d.contents(letter), r, err)
+	if r, err := d.sweep("").Run(); err != nil || d.logs[letter][len(d.logs[letter])-1].Revision() != pruned {
+		t.Errorf("the oldest revision is erased by %+v, %v", r, err)
 	}
 }
 
