@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,7 +32,7 @@ type CheckOptions struct {
 	Progress *Progress
 }
 
-// A NameSet has the blocks of which every member has shown a sample. It is used concurrently.
+// A NameSet has the blocks and revisions of which every member has shown a sample. It is used concurrently.
 type NameSet interface {
 	Has(name string) bool
 	Add(name string)
@@ -51,7 +52,8 @@ type Report struct {
 	Uploaded int64    `json:"uploaded,omitempty"`
 	// Doubts say why there may be names, or newer revisions, that were not checked.
 	Doubts []string    `json:"doubts"`
-	Peers  []Shortfall `json:"peers"` // the worst first
+	Gap    bool        `json:"gap,omitempty"` // one of those is that a cohort has lost terms
+	Peers  []Shortfall `json:"peers"`         // the worst first
 }
 
 // A Shortfall is a member that has not shown some blocks, with the reason for one of them.
@@ -105,6 +107,7 @@ type audit struct {
 	names  errgroup.Group
 	tops   int // blocks and manifests
 	doubts []string
+	gap    atomic.Bool
 
 	// These are kept for mending.
 	folders      map[string]*Manifest
@@ -152,6 +155,7 @@ func (c *audit) collection() error {
 	case err != nil:
 		return err
 	case caveat.Gap:
+		c.gap.Store(true)
 		c.doubt("some cohort has lost terms, so blocks may be missing from the collection's listing")
 	case caveat.Unconfirmed:
 		c.doubt("too few members of some cohort answered, so blocks may be missing from the collection's listing")
@@ -167,6 +171,9 @@ func (c *audit) collection() error {
 // top checks the block that has a name and, if that is a manifest, starts to check all below it.
 func (c *audit) top(name string, listed bool) error {
 	w, err := c.ask(name, client.WhereOptions{Revision: c.Revision, NoBytes: true, Expected: listed})
+	if errors.Is(err, client.ErrGap) || err == nil && c.Revision.IsZero() && w.Gap {
+		c.gap.Store(true)
+	}
 	switch {
 	case errors.Is(err, client.ErrRefused), errors.Is(err, client.ErrGap):
 		c.note(name, verdict{plight: unknown})
@@ -248,6 +255,6 @@ func (c *audit) report() *Report {
 	return &Report{
 		Checked: c.files, Blocks: c.chunks + c.tops, Bytes: c.Progress.Total.Load(),
 		Lost: c.named(lost), Unknown: c.named(unknown), AtRisk: c.named(atRisk),
-		Doubts: append([]string{}, c.doubts...), Peers: append([]Shortfall{}, peers...),
+		Doubts: append([]string{}, c.doubts...), Gap: c.gap.Load(), Peers: append([]Shortfall{}, peers...),
 	}
 }

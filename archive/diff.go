@@ -92,7 +92,7 @@ func (f *Folder) change(ctx context.Context, was Entry, to *Folder, is Entry) (C
 	if was.Kind != is.Kind || was.Size != is.Size || was.Target != is.Target {
 		return Modified, nil
 	}
-	if was.Kind == File && (was.content != is.content || was.offset != is.offset) {
+	if was.Kind == File && (was.content != is.content || was.offset != is.offset || was.SHA256 != is.SHA256) {
 		before, err := f.digest(ctx, was)
 		if err != nil {
 			return "", err

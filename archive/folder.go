@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire/manifest"
+	"lanternpost.org/lanternpost/internal/wire/shelf"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -61,7 +61,11 @@ type Manifest struct {
 	own *Entry // the permissions and time of the top itself; nil before version 4
 
 	isObject bool // see parseRoot
+	isMarker bool // it is an object's delete marker
 }
+
+// Object reports whether m stands for a version of an object, and whether that is a delete marker.
+func (m *Manifest) Object() (isObject, isMarker bool) { return m.isObject, m.isMarker }
 
 func (m *Manifest) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Date)
@@ -187,23 +191,37 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 	return f, a.heed(f.Doubts())
 }
 
-// OpenPath is OpenAny for FOLDER/PATH. A folder's name may have slashes in it too, so it takes the longest that is one, and returns the rest.
-func (a *Archive) OpenPath(ctx context.Context, whole string, o client.GetOptions) (_ *Folder, path string, first error) {
-	for end := len(whole); ; {
-		open := a.Open
-		if end == len(whole) { // an object has no paths below it
-			open = a.OpenAny
-		}
-		f, err := open(ctx, whole[:end], o)
-		isNoFolder := errors.Is(err, client.ErrAbsent) || errors.Is(err, client.ErrBadInput) || errors.Is(err, ErrFormat) && !errors.Is(err, ErrNewerFormat)
-		if !isNoFolder || errors.Is(err, client.ErrRefused) {
-			return f, strings.TrimLeft(whole[end:], "/"), err
-		}
-		first = cmp.Or(first, err)
-		if end = strings.LastIndexByte(whole[:end], '/'); end <= 0 {
-			return nil, "", first
+// OpenPath is OpenAny for FOLDER/PATH, and also returns the path. A folder's name may have slashes in it too. So, as a gateway does,
+// it takes the shortest name that has the rest as a path. If none has, it takes the longest that is a folder. An object has no paths below it.
+func (a *Archive) OpenPath(ctx context.Context, whole string, o client.GetOptions) (nearest *Folder, path string, err error) {
+	isAbsent := func(err error) bool {
+		isNoFolder := errors.Is(err, client.ErrBadInput) || errors.Is(err, ErrFormat) && !errors.Is(err, ErrNewerFormat)
+		return (isNoFolder || errors.Is(err, client.ErrAbsent)) && !errors.Is(err, client.ErrRefused)
+	}
+	if strings.HasPrefix(whole, shelf.Objects) {
+		if f, err := a.OpenAny(ctx, whole, o); f != nil && f.isObject || f == nil && !isAbsent(err) {
+			return f, "", err
 		}
 	}
+	for end := range len(whole) {
+		if whole[end] != '/' {
+			continue
+		}
+		f, doubts := a.Open(ctx, whole[:end], o)
+		if f == nil && !isAbsent(doubts) {
+			return nil, "", doubts
+		} else if f == nil {
+			continue
+		}
+		nearest, path, err = f, strings.TrimLeft(whole[end:], "/"), doubts
+		if _, lacks := f.Lookup(ctx, path); !isAbsent(lacks) {
+			return nearest, path, err
+		}
+	}
+	if f, last := a.OpenAny(ctx, whole, o); nearest == nil || !isAbsent(last) {
+		return f, "", last
+	}
+	return nearest, path, err
 }
 
 func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {

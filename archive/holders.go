@@ -49,15 +49,29 @@ func (s *search) read(b blob) ([]byte, error) {
 	return plain, nil
 }
 
-// ask calls the locator. That waits for every member, so one of them can use up its whole timeout, and leave
-// it none to get the bytes from a few holders, or to follow a cohort that has moved. It is then called once more.
-func (s *search) ask(name string, o client.WhereOptions) (w *client.Whereabouts, err error) {
-	o.NoSamples = s.Quick || s.Sampled != nil && s.Sampled.Has(name)
-	defer func() {
-		if s.Sampled != nil && !o.NoSamples && err == nil && len(w.Missing) == 0 {
-			s.Sampled.Add(name)
+// ask finds a block's holders. It takes their word for the bytes only if an earlier run has sampled this very revision at these very members.
+func (s *search) ask(name string, o client.WhereOptions) (*client.Whereabouts, error) {
+	if o.NoSamples = s.Quick; s.Quick || s.Sampled == nil {
+		return s.call(name, o)
+	}
+	shown := func(w *client.Whereabouts) string { return fmt.Sprint(name, "\x00", w.Revision, w.Content, w.Cohort) }
+	if o.NoSamples = s.Sampled.Has(name); o.NoSamples {
+		if w, err := s.call(name, o); err != nil || len(w.Holders) == 0 || s.Sampled.Has(shown(w)) {
+			return w, err
 		}
-	}()
+	}
+	o.NoSamples = false
+	w, err := s.call(name, o)
+	if err == nil && len(w.Missing) == 0 {
+		s.Sampled.Add(shown(w))
+		s.Sampled.Add(name)
+	}
+	return w, err
+}
+
+// call calls the locator. That waits for every member, so one of them can use up its whole timeout, and leave
+// it none to get the bytes from a few holders, or to follow a cohort that has moved. It is then called once more.
+func (s *search) call(name string, o client.WhereOptions) (w *client.Whereabouts, err error) {
 	for range 2 {
 		ctx, cancel := client.WithTimeout(s.ctx, s.archive.timeout)
 		w, err = s.locator.Where(ctx, name, o)

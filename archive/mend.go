@@ -7,14 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/wire/shelf"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -29,10 +33,20 @@ func checkCopy(path string) error {
 
 // places returns where the copy of what has a name may be.
 func (c *audit) places(name string) []string {
+	if IsObjectBlock(name) {
+		bucket, _, _ := strings.Cut(strings.TrimPrefix(name, shelf.Objects), "/")
+		key, _ := shelf.KeyIn(name)
+		name = shelf.Objects + bucket + "/" + key
+	}
 	if local, err := filepath.Localize(name); err == nil {
 		return []string{c.RepairFrom, filepath.Join(c.RepairFrom, local)}
 	}
 	return []string{c.RepairFrom}
+}
+
+// A resupplier is a [Locator] that can also give a cohort the bytes of a revision, as [client.Locator.Resupply] does.
+type resupplier interface {
+	Resupply(ctx context.Context, lost *proof.Proof, data []byte) error
 }
 
 // mend uploads what the audit did not find and the copy has, and returns how many bytes that was.
@@ -40,17 +54,13 @@ func (c *audit) places(name string) []string {
 func (c *audit) mend(ctx context.Context, tried map[string]bool) (uploaded int64, err error) {
 	for name, w := range c.unheldBlocks {
 		if data := c.copyOf(name, w); data != nil && !tried[name] {
-			// A writer who has come in between has made this revision an old one.
-			_, err := c.archive.Commit(ctx, Commit{Name: name, Data: data, Base: w.Revision})
-			if errors.Is(err, ErrChunkGone) { // it stays lost
-				continue
-			} else if err != nil && !errors.Is(err, client.ErrConflict) {
+			if err := c.resupply(ctx, w.Proof, data); err != nil {
 				return 0, err
 			}
 			tried[name], uploaded = true, uploaded+int64(len(data))
 		}
 	}
-	m := &mender{missing: c.unheld, wanted: maps.Clone(c.unheld), tried: tried, archive: c.archive, uploads: newTransfers(ctx)}
+	m := &mender{missing: c.unheld, wanted: maps.Clone(c.unheld), tried: tried, archive: c.archive, uploads: newTransfers(ctx), doubt: c.doubt}
 	maps.DeleteFunc(m.wanted, func(id ChunkID, _ bool) bool { return tried[id.names()[0]] })
 	for _, name := range slices.Sorted(maps.Keys(c.folders)) {
 		if len(m.wanted) == 0 || err != nil {
@@ -62,6 +72,19 @@ func (c *audit) mend(ctx context.Context, tried map[string]bool) (uploaded int64
 	}
 	err = m.uploads.finish(err)
 	return uploaded + m.uploaded, err
+}
+
+// resupply mends a revision where it stands. A new one would cover any that came later.
+func (c *audit) resupply(ctx context.Context, lost *proof.Proof, data []byte) error {
+	to, ok := c.locator.(resupplier)
+	if !ok {
+		return fmt.Errorf("%w: to repair a block takes a locator with the method Resupply", client.ErrBadInput)
+	}
+	return c.archive.persist(ctx, func() error {
+		ctx, cancel := client.WithTimeout(ctx, c.archive.timeout)
+		defer cancel()
+		return to.Resupply(ctx, lost, data)
+	})
 }
 
 // copyOf returns the bytes of a block's revision, if the copy has them.
@@ -85,6 +108,7 @@ type mender struct {
 	tried    map[string]bool
 	space    Space // of the chunks that it is cutting
 	uploaded int64
+	doubt    func(format string, args ...any) // is told why a copy was of no use, if that is not its bytes
 }
 
 // save is a sink.
@@ -108,7 +132,7 @@ func (m *mender) folder(f *Folder, places []string, plights map[string]plight) e
 		if m.missing[b.ChunkID] {
 			return nil, errUnheld
 		}
-		return m.archive.Chunk(m.uploads.ctx, b.ChunkID)
+		return m.archive.namedChunk(m.uploads.ctx, b.ChunkID)
 	}
 	w.unlisted = func(iter.Seq[string], error) error { lacksPages = true; return nil }
 	w.visit = func(e Entry) error {
@@ -131,7 +155,11 @@ func (m *mender) folder(f *Folder, places []string, plights map[string]plight) e
 		}
 		for _, files := range damaged {
 			m.space = files[0].content.Space
-			_ = m.content(tree, files)
+			if err := m.content(tree, files, w.source); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EIO) || passing(err) {
+				m.doubt("%q could not be repaired from %s: %v", f.Name+"/"+files[0].Path, place, err)
+			} else if f.isObject && tree.lone != "" && files[0].content.depth > partsDepth && m.wanted[files[0].content.ChunkID] {
+				m.doubt("the list of the parts of %q is lost, and no copy shows where they ended; put the object again", f.Name)
+			}
 		}
 		if m.space = f.space; lacksPages {
 			m.index(tree)
@@ -156,14 +184,14 @@ func (m *mender) index(tree *diskTree) {
 }
 
 // content makes the chunks of one large file, or the pack of some small ones.
-func (m *mender) content(tree *diskTree, files []Entry) error {
-	if !files[0].packed {
-		large := blobWriter{save: m.save}
-		err := tree.read(files[0], &large)
-		if err == nil {
-			_, err = large.finish()
+func (m *mender) content(tree *diskTree, files []Entry, lists source) error {
+	if e := files[0]; !e.packed {
+		file, info, err := openFile(tree.root, cmp.Or(tree.lone, e.Path))
+		if err != nil {
+			return err
 		}
-		return err
+		defer file.Close()
+		return m.blob(e.content, io.NewSectionReader(file, 0, min(e.Size, info.Size())), lists, e.undigested)
 	}
 	var pack bytes.Buffer
 	for _, e := range files {
@@ -172,6 +200,43 @@ func (m *mender) content(tree *diskTree, files []Entry) error {
 		}
 	}
 	_, err := m.save(pack.Bytes(), true)
+	return err
+}
+
+// partsDepth is the depth above which a blob of any ordinary size is one that joins the parts of an upload.
+const partsDepth = 2
+
+// blob makes the wanted chunks of b from a copy of its bytes. It cuts where the stored lists say, since writers cut in several ways.
+func (m *mender) blob(b blob, copied *io.SectionReader, lists source, isObject bool) error {
+	switch {
+	case len(m.wanted) == 0, b.depth == 0 && !m.wanted[b.ChunkID]:
+		return nil
+	case b.depth == 0:
+		chunk, err := io.ReadAll(copied)
+		if err == nil {
+			_, err = m.save(chunk, true)
+		}
+		return err
+	case m.missing[b.ChunkID]: // a list that is lost can only be made as its writer made it
+		anew := blobWriter{save: m.save}
+		if isObject {
+			anew.lead = objectLeadBytes
+		}
+		err := anew.readFrom(copied)
+		if err == nil {
+			_, err = anew.finish()
+		}
+		return err
+	}
+	data, err := lists.get(b)
+	if err != nil {
+		return err
+	}
+	parts, err := parseList(data, b)
+	for i, at := 0, int64(0); i < len(parts) && err == nil && at < copied.Size(); i++ {
+		err = m.blob(parts[i], io.NewSectionReader(copied, at, parts[i].size), lists, isObject)
+		at += parts[i].size
+	}
 	return err
 }
 

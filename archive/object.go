@@ -75,7 +75,7 @@ func parseRoot(data []byte) (Manifest, error) {
 		e = Entry{Path: e.Path, Size: e.Size, content: *o.chunks, undigested: true}
 	}
 	e.Perm, e.Modified = 0o644, o.Date.Std()
-	m := Manifest{Counts: Counts{Files: 1, Bytes: e.Size}, Date: o.Date, space: e.content.Space, isObject: true}
+	m := Manifest{Counts: Counts{Files: 1, Bytes: e.Size}, Date: o.Date, space: e.content.Space, isObject: true, isMarker: o.Marker}
 	m.root = &page{entries: []Entry{e}, keys: []string{sortKey(e.Path)}}
 	return m, err
 }

@@ -93,7 +93,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 		return err
 	}
 	defer root.Close()
-	r := &restorer{RestoreOptions: o, folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind), leftovers: make(map[string][]string)}
+	r := &restorer{RestoreOptions: o, folder: f, root: root, progress: cmp.Or(o.Progress, new(Progress)), files: newTransfers(ctx), entered: make(map[pathKey]*enteredDir), leftOut: make(map[pathKey]bool), claimed: make(map[[8]byte]Kind), leftovers: make(map[string][]string), unread: make(map[string]bool)}
 	r.target = home.RealPath(dir)
 	r.targetIsHome = home.IsHome(r.target)
 	r.stored, r.spare, r.doubtful, r.pages = make(map[pathKey]Kind), make(map[string]*local), make(map[string]*local), NewCache(windowBytes)
@@ -113,7 +113,7 @@ func (f *Folder) Restore(ctx context.Context, dir string, o RestoreOptions) erro
 	if err == nil && !r.unlisted && !errors.Is(context.Cause(r.network), errNetworkGone) { // or else their files may not have had their turn
 		r.dropLeftovers()
 	}
-	if err == nil && r.misses == 0 && r.kept.Unknown == nil {
+	if err == nil && r.misses == 0 && !r.mayLackSome() {
 		r.unmark(o.Sync && len(r.missed) == 0 && r.confirmMirror(ctx))
 	} else if !errors.Is(err, ErrFormat) {
 		r.leaveMarker()
@@ -191,6 +191,7 @@ type restorer struct {
 	doubtful    map[string]*local // what is in their way, and with Sync the extras
 	spare       map[string]*local // what may go, as it was when that was found out
 	kept        KeptError
+	unread      map[string]bool     // the files that some reading has failed on
 	leftovers   map[string][]string // abandoned drafts, by their stem
 	markers     []string            // that it has come across
 	missed      []error

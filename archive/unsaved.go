@@ -69,7 +69,26 @@ func (r *restorer) localOf(at string, info fs.FileInfo) *local {
 		return &local{at: at, info: info}
 	}
 	defer r.letRead(at)()
-	return &local{at, info, likenessAt(r.root, at, info)}
+	l := &local{at, info, likenessAt(r.root, at, info)}
+	if l.like == unreadable && (info.Mode().IsRegular() || info.Mode().Type() == fs.ModeSymlink) {
+		r.noteUnread(at)
+	}
+	return l
+}
+
+// noteUnread remembers that a file could not be compared. If it is kept, it is not known to have been edited.
+func (r *restorer) noteUnread(at string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unread[at] = true
+}
+
+// mayLackSome reports whether a file that is kept in an entry's place may merely be old.
+func (r *restorer) mayLackSome() bool {
+	return r.kept.Unknown != nil || slices.ContainsFunc(r.kept.Paths, func(at string) bool {
+		_, stored := r.stored[keyOf(at)]
+		return r.unread[at] && (stored || !r.Sync)
+	})
 }
 
 // isIn reports whether an entry of a folder is the same as a local.
@@ -79,12 +98,15 @@ func (r *restorer) isIn(f *Folder, e Entry, l *local) bool {
 	} else if e.Kind != File || e.hasDigest() {
 		return l.like == likenessOf(e)
 	}
+	var same bool
 	file, err := r.open(l.at)
-	if err != nil {
-		return false
+	if err == nil {
+		defer file.Close()
+		same, err = f.source(r.network).matches(e, file)
 	}
-	defer file.Close()
-	same, _ := f.source(r.network).matches(e, file)
+	if err != nil && l.info.Mode().IsRegular() {
+		r.noteUnread(l.at)
+	}
 	return same
 }
 
@@ -130,7 +152,7 @@ func (r *restorer) isWorthFetching(e Entry) bool {
 func (r *restorer) keep(at string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if l := r.doubtful[at]; l != nil && l.like == unreadable {
+	if r.unread[at] {
 		r.kept.unread++
 	}
 	r.kept.Paths = append(r.kept.Paths, at)

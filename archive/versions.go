@@ -12,7 +12,7 @@ import (
 // versionPatience is how long Versions waits when nothing comes. A history must not be held up by a revision whose bytes are lost.
 const versionPatience = 3 * time.Second
 
-// Versions returns the manifests among some revisions of a name, without their indexes. The error is that of a revision that could not be read.
+// Versions returns the manifests and objects among some revisions of a name, without their indexes. The error is that of a revision that could not be read.
 func (a *Archive) Versions(ctx context.Context, name string, history []*client.Block) (manifests map[*client.Block]*Manifest, unread error) {
 	manifests = make(map[*client.Block]*Manifest)
 	ctx, cancel := context.WithCancel(ctx)
@@ -34,8 +34,8 @@ func (a *Archive) Versions(ctx context.Context, name string, history []*client.B
 			if unread = cmp.Or(unread, err); err != nil {
 				return nil
 			}
-			if m, err := ParseManifest(whole.Data); err == nil && contentOf(whole) == contentOf(b) { // or it is the other side of a fork
-				manifests[b] = &Manifest{Counts: m.Counts, Date: m.Date, Title: m.Title, Note: m.Note}
+			if m, err := parseRoot(whole.Data); err == nil && contentOf(whole) == contentOf(b) { // or it is the other side of a fork
+				manifests[b] = &Manifest{Counts: m.Counts, Date: m.Date, Title: m.Title, Note: m.Note, isObject: m.isObject, isMarker: m.isMarker}
 			}
 			moved(0)
 			return nil

@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/client/survey"
+	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
+	"lanternpost.org/lanternpost/proof"
 )
 
 type (
@@ -68,6 +71,17 @@ func (l *Locator) Where(ctx context.Context, name string, o WhereOptions) (_ *Wh
 	defer c.end(0, nil)
 	defer l.client.network.diagnose(ctx, &id)(&err)
 	return l.finder.Where(renewableLink{c.link, c}, id, floor, o)
+}
+
+// Resupply gives a cohort the bytes of a revision that it has lost, under the proof that it still has. It makes no new revision.
+func (l *Locator) Resupply(ctx context.Context, lost *proof.Proof, data []byte) (err error) {
+	defer annotate(&err, "resupply", lost.Proposal.Name)
+	if err := lost.Proposal.CheckContent(data); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadInput, err)
+	}
+	link, cancel := l.client.network.link(ctx)
+	defer cancel()
+	return l.client.network.quorum.Resupply(link, wire.Copy{Proof: *lost, Bytes: data})
 }
 
 // A renewableLink is a [survey.RenewableLink], so that one member whose copy stalls cannot end the whole call.

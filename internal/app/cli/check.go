@@ -20,6 +20,8 @@ import (
 
 var errLost = errors.New("something is lost")
 
+const gapAdvice = `try again later, but if the gap has been written off, waiting does not end it: save each folder or block again, and run "lanternpost accept-gaps"`
+
 type checkCommand struct {
 	Name     string   `arg:"" optional:"" help:"A folder or a block. By default, the whole collection."`
 	Revision revision `placeholder:"R" help:"Check this revision instead of the newest."`
@@ -78,7 +80,7 @@ func (cmd *checkCommand) Run(ctx context.Context, g *globals) error {
 		}
 		defer done.Close()
 		if done.Resumed > 0 {
-			warn("resuming the check that began on %s, which has sampled %d blocks", done.Began.Format(time.DateTime), done.Resumed)
+			warn("resuming the check that began on %s", done.Began.Format(time.DateTime))
 		}
 		progress, stop := showProgress()
 		o := archive.CheckOptions{Revision: r.Revision, Quick: cmd.Quick, RepairFrom: cmd.RepairFrom, Sampled: done, Progress: progress}
@@ -128,7 +130,9 @@ func (cmd *checkCommand) outcome(r *archive.Report) error {
 	case len(r.Lost) > 0 && cmd.RepairFrom == "":
 		return fmt.Errorf("%w; if you have a copy, run this again with --repair-from", errLost)
 	case len(r.Lost) > 0:
-		return fmt.Errorf(`%w, and %s does not have the same bytes; a folder whose manifest is lost, or whose copy has changed, needs "lanternpost add" again`, errLost, cmd.RepairFrom)
+		return fmt.Errorf(`%w, and what is missing could not be made from %s; if a manifest or an object's own block is lost, or the copy has changed, store it again, a folder with "lanternpost add"`, errLost, cmd.RepairFrom)
+	case r.Gap:
+		return fmt.Errorf("%w: could not find out whether everything is there; %s", client.ErrRefused, gapAdvice)
 	case len(r.Unknown) > 0 || len(r.Doubts) > 0:
 		return fmt.Errorf("%w: could not find out whether everything is there; try again later", client.ErrRefused)
 	}

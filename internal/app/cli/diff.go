@@ -10,7 +10,7 @@ import (
 )
 
 type diffCommand struct {
-	Name string   `arg:"" help:"The folder."`
+	Name string   `arg:"" help:"The folder, or an object as s3/BUCKET/KEY."`
 	From revision `arg:"" optional:"" help:"The earlier revision. By default, the one before the newest."`
 	To   revision `arg:"" optional:"" help:"The later revision. By default, the newest."`
 	caveatFlag
@@ -46,7 +46,7 @@ func differenceLine(d archive.Difference) string {
 func (cmd *diffCommand) Run(ctx context.Context, g *globals) error {
 	return g.connect(func(c *client.Client) error {
 		a, earlier, later := archive.New(c, g.timeout()), client.GetOptions{Revision: cmd.From.Revision}, client.GetOptions{Revision: cmd.To.Revision}
-		to, err := a.Open(ctx, cmd.Name, later)
+		to, err := a.OpenAny(ctx, cmd.Name, later)
 		if err != nil {
 			return err
 		}
@@ -55,7 +55,7 @@ func (cmd *diffCommand) Run(ctx context.Context, g *globals) error {
 		if earlier.Revision.IsZero() {
 			listing, cancel := g.bound(ctx)
 			defer cancel()
-			history, err := c.Log(listing, cmd.Name)
+			history, err := c.Log(listing, to.Block.Proof.Proposal.Name)
 			if err != nil {
 				return err
 			}
@@ -70,7 +70,7 @@ func (cmd *diffCommand) Run(ctx context.Context, g *globals) error {
 			}
 			earlier.Revision = history[i].Revision
 		}
-		from, err := a.Open(ctx, cmd.Name, earlier)
+		from, err := a.OpenAny(ctx, cmd.Name, earlier)
 		if err != nil {
 			return err
 		}

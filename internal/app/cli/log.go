@@ -12,7 +12,7 @@ import (
 )
 
 type logCommand struct {
-	Name string `arg:"" help:"The name of a block or a folder."`
+	Name string `arg:"" help:"The name of a block or a folder, or an object as s3/BUCKET/KEY."`
 	caveatFlag
 }
 
@@ -58,15 +58,22 @@ func (g *globals) printVersions(history []*client.Block, folders map[*client.Blo
 		Time   time.Time `json:"time,omitzero"` // by its writer's clock
 		Writer proof.Key `json:"writer"`
 		*versionResult
+		*objectResult
 	}
 	results, lines := make([]result, len(history)), make([]string, len(history))
 	for i, b := range history {
-		results[i] = result{resultOf(b), dateOf(b.Proof, folders[b]), b.Proof.Proposal.Writer(), nil}
+		results[i] = result{resultOf(b), dateOf(b.Proof, folders[b]), b.Proof.Proposal.Writer(), nil, nil}
 		results[i].Unconfirmed, results[i].Gap = ofList.Unconfirmed, b.Gap || ofList.Gap && i == len(history)-1
 		what, note := results[i].String(), ""
 		if m := folders[b]; m != nil {
 			results[i].versionResult = &versionResult{m.Files, m.Bytes, m.Title, m.Note}
 			what, note = fmt.Sprintf("%v\t%v in %d files", b.Revision, size(m.Bytes), m.Files), printable(m.Note)
+			if isObject, isMarker := m.Object(); isObject {
+				results[i].versionResult, results[i].objectResult = nil, &objectResult{m.Bytes, isMarker}
+				if what = fmt.Sprintf("%v\t%v", b.Revision, size(m.Bytes)); isMarker {
+					what = fmt.Sprintf("%v\tdeleted, by a marker", b.Revision)
+				}
+			}
 		}
 		lines[i] = strings.TrimSuffix(fmt.Sprintf("%s\t%s\tby %s\t%s", what, dateText(results[i].Time), results[i].Writer.Short(), note), "\t")
 	}
@@ -79,6 +86,12 @@ type versionResult struct {
 	FolderSize int64  `json:"folder_size"`
 	Title      string `json:"title,omitempty"`
 	Note       string `json:"note,omitempty"`
+}
+
+// An objectResult is what a revision has besides, if it is a version of an object. Its size stays that of the object's own block.
+type objectResult struct {
+	ObjectSize   int64 `json:"object_size"`
+	DeleteMarker bool  `json:"delete_marker,omitempty"`
 }
 
 // dateOf returns when a revision was written, by its writer's clock, or zero if it does not show that. The manifest is nil for a plain block.

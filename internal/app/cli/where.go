@@ -37,7 +37,7 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
-		warnOf(revisionText(w.Revision), client.Caveat{Unconfirmed: w.Unconfirmed, Gap: w.Gap})
+		warnOf(revisionText(w.Revision), w.Doubts())
 		if w.Unknown {
 			warn("no member shows revision %v, which proves no loss: %s", w.Revision, unheard(w.Unheard()))
 		}
@@ -53,8 +53,9 @@ func (cmd *whereCommand) Run(ctx context.Context, g *globals) error {
 			warn("%d files or listings were not found, which proves no loss: %s", len(h.Unknown), unheard(h.Unheard))
 		}
 		// A folder is held no better than its weakest block, so the seats are that block's.
-		weakest := *h.Weakest
-		weakest.Revision, weakest.Gap, weakest.Unconfirmed = w.Revision, w.Gap, w.Unconfirmed
+		weakest, seats := *w, h.Weakest
+		weakest.Block, weakest.Term, weakest.Cohort = seats.Block, seats.Term, seats.Cohort
+		weakest.Holders, weakest.Missing, weakest.Former = seats.Holders, seats.Missing, seats.Former
 		return g.print(struct {
 			client.Whereabouts
 			*archive.Holdings

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum/tally"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
@@ -27,10 +28,15 @@ type Whereabouts struct {
 	Deleted bool `json:"deleted,omitempty"`
 	// Unconfirmed says that fewer than t members vouch that nothing newer was saved.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// These are the revision's marks, as a read would give them. One that is too young for its stamp is neither anchored nor unanchored.
+	Anchored   bool `json:"anchored"`
+	Unanchored bool `json:"-"`
+	Forked     bool `json:"forked"`
 
-	Content proof.Hash `json:"-"` // of that revision, if any member has proved it
-	Size    int        `json:"-"` // likewise
-	Data    []byte     `json:"-"` // if holders were asked to send it, and one has
+	Proof   *proof.Proof `json:"-"` // of that revision, if any member has sent it
+	Content proof.Hash   `json:"-"` // of that revision, if any member has proved it
+	Size    int          `json:"-"` // likewise
+	Data    []byte       `json:"-"` // if holders were asked to send it, and one has
 	// Unknown says that no holder was found, and that this proves no loss: some member is unheard, or the cohort still waits for earlier terms.
 	Unknown bool `json:"-"`
 	// CutShort says that the search itself has failed. More than f members were too slow or too busy,
@@ -38,6 +44,11 @@ type Whereabouts struct {
 	CutShort bool `json:"-"`
 	// Doubtful says that all the holders could be lying, and that only samples of their bytes were checked.
 	Doubtful bool `json:"-"`
+}
+
+// Doubts returns what is not known about the revision.
+func (w *Whereabouts) Doubts() tally.Caveat {
+	return tally.Caveat{Unconfirmed: w.Unconfirmed, Gap: w.Gap, Forked: w.Forked, Unanchored: w.Unanchored}
 }
 
 // Missing is a seat that has not shown a revision.
@@ -164,7 +175,10 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 	}
 	if !best.IsZero() && best.Ref() == newest {
 		w.Content, w.Deleted = best.Proof().Proposal.Content, best.Proof().Proposal.Deleted
-		w.Size = int(best.Proof().Proposal.Size)
+		w.Size, w.Proof = int(best.Proof().Proposal.Size), best.Proof()
+		read := s.asRead(route, shown, best, o.Revision)
+		w.Anchored, w.Unanchored, w.Forked = read.Verdict() == proof.Anchored, read.Unanchored, read.Forked
+		w.Unconfirmed = w.Unconfirmed || read.Unsure && o.Revision.IsZero()
 	}
 	givenUp, interrupted := 0, false
 	for i, m := range route.Charter.Members {
@@ -205,6 +219,18 @@ func (s *Finder) whereIn(link rpc.Link, route *wire.Route, block proof.BlockID, 
 		return s.whereIn(link, route, block, w.Revision, best, o) // a lookup with no time left would pass a former cohort as current
 	}
 	return w, nil
+}
+
+// asRead returns what a read would make of what the members have shown, and of the best that they showed before.
+func (s *Finder) asRead(route *wire.Route, shown []showing, best proof.Verified, revision proof.Revision) tally.Result {
+	t := tally.New(s.Verifier.Genesis(), tally.Question{Block: best.Ref().Block, Revision: revision, NoBytes: true})
+	t.AddProof(best)
+	for i, sh := range shown {
+		if t.AddProof(sh.proven); sh.head != nil {
+			t.AddHead(route.Charter.Members[i].ID, sh.head)
+		}
+	}
+	return t.Result(&route.Charter.Charter)
 }
 
 // higher returns the higher of two proven revisions, either of which may be zero.
