@@ -36,8 +36,7 @@ func (s *stamps) stateOf(in *os.Root, info fs.FileInfo) string {
 var bootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
 
 // mountOf returns a text that a file's disk has from its mounting until it goes away, and that no disk ever has again. It is empty if there is none.
-// It is replaced by tests.
-var mountOf = func(in *os.Root, name string) string {
+func mountOf(in *os.Root, name string) string {
 	boot, unknown := bootID()
 	dir, err := in.Open(".")
 	if err != nil {

@@ -54,7 +54,7 @@ func (r *restorer) mark(name string) (err error) {
 	}
 	dir := "."
 	for next := range strings.SplitSeq(name, "/") {
-		if err = r.markIn(dir); err == nil {
+		if err = r.markIn(dir); err == nil || isFull(err) {
 			break
 		}
 		dir = path.Join(dir, next)

@@ -19,6 +19,8 @@ type caveatFlag struct {
 func (f caveatFlag) delivered(err error, caveat client.Caveat) error {
 	if err != nil || f.AllowUnconfirmed || caveat.Err() == nil {
 		return err
+	} else if caveat.Gap {
+		return fmt.Errorf("delivered: %w; accept it with --allow-unconfirmed, or %s", caveat, gapAdvice)
 	}
 	return fmt.Errorf("delivered: %w; try again later, or accept it with --allow-unconfirmed", caveat)
 }
