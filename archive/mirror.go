@@ -90,10 +90,13 @@ var isOtherDisk = func(dir *os.File, above fs.FileInfo) bool {
 }
 
 func (r *restorer) isMounted(at string) bool {
-	above, unseen := r.root.Lstat(path.Dir(at))
 	dir, err := r.root.Open(at)
+	if err != nil { // then it cannot be emptied either
+		return false
+	}
 	defer dir.Close()
-	return unseen == nil && err == nil && isOtherDisk(dir, above) // one that cannot be opened cannot be emptied
+	above, err := r.root.Lstat(path.Dir(at))
+	return err == nil && isOtherDisk(dir, above)
 }
 
 // isOtherSpelling reports whether the disk lists one of the revision's entries under this path.
