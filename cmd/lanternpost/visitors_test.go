@@ -14,8 +14,8 @@ func testListingDownloads(t *testing.T, n *network) {
 	slow.EvenIfShort(t)
 	dir, downloads := t.TempDir(), t.TempDir()
 	check(t, os.WriteFile(filepath.Join(dir, "births.csv"), []byte("Ada,1815\n"), 0o644))
-	n.owner(t).run("add", dir, "registers")
-	b := browse(t, n.Gateway+"/files/"+n.Collection.String()+"/registers/?allow-unconfirmed")
+	n.owner(t).run("add", dir, "downloads")
+	b := browse(t, n.Gateway+"/files/"+n.Collection.String()+"/downloads/?allow-unconfirmed")
 	b.call("Browser.setDownloadBehavior", map[string]any{"behavior": "allow", "downloadPath": downloads}, nil)
 	b.evaluate(`document.querySelector('a[href*="births.csv"]').click()`)
 	b.poll("the download", func() bool {

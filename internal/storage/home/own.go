@@ -9,9 +9,9 @@ import (
 )
 
 // ownNames matches what any role keeps in a home, and the files that it keeps beside those.
-var ownNames = regexp.MustCompile(`(?i)^((identity|recovery)\.key|(genesis|layout|s3)\.json|(limits|reach)\.json(\.copy)?|gateway\.token|invitation\.kept|collection|stamps|` +
+var ownNames = regexp.MustCompile(`(?i)^((identity|recovery)\.key|(genesis|layout|s3)\.json|(limits|reach)\.json(\.copy)?|gateway\.token|invitation\.kept|collection|stamps|checks|` +
 	`routes(\.pass|\.no-udp)?|floors(\.until-.*)?|has-floors|grants|` +
-	`witnessed|unused|inviter|visitor|lock|directory(\.routes)?|store(\.id|\.disks|\.mark(\.checked)?|\.former)?|findings|leaving|left|spare(\.leaving)?|unaccounted|epochs|annals|marks(\.log)?|consensus)$`)
+	`witnessed|unused|inviter|visitor|lock|directory(\.routes)?|store(\.id|\.disks|\.mark(\.checked)?|\.former)?|findings|leaving|left|spare(\.leaving)?|unaccounted|epochs|annals|spent|marks(\.log)?|consensus)$`)
 
 // Keeps reports whether a file or folder of this name in a home is the home's own, and not the user's.
 // Disks such as exFAT ignore case, and dots and spaces at the end of a name.
