@@ -99,7 +99,7 @@ func parseRecord(b *client.Block) (*record, error) {
 		return nil, fmt.Errorf("%w: the block %q is %w: %v", archive.ErrFormat, b.Proof.Proposal.Name, errNoObject, err)
 	}
 	// A grant limits the names that its key writes, and not what the blocks say. So an object's key is the one in its name.
-	name := b.Proof.Proposal.Name
+	name := value(b.Proof).Proposal.Name
 	if rest, isObject := strings.CutPrefix(name, shelf.Objects); isObject {
 		bucket, _, _ := strings.Cut(rest, "/")
 		if key, cut := shelf.KeyIn(name); !cut {
