@@ -15,6 +15,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 )
@@ -130,7 +131,8 @@ func (g *gateway) serving(request context.Context) *gateway {
 	x.noteSignature()
 	// A write goes on reaching the slower members after its answer, so this context ends in no other case.
 	ctx, cancel := context.WithCancelCause(context.Background())
-	served := &gateway{shared: g.shared, ctx: ctx, isAwaited: func() error {
+	signature, _ := utils.ContextKeySignature.Get(x.request).(auth.Signature)
+	served := &gateway{shared: g.shared, ctx: ctx, signedAt: signature.SigningTime, isAwaited: func() error {
 		if hasHungUp(x.conn) {
 			cancel(errClientGone)
 		}

@@ -79,6 +79,17 @@ type checksum struct {
 // now is as exact as S3's headers are, so that a listing and a HEAD agree.
 func now() time.Time { return time.Now().UTC().Truncate(time.Second) }
 
+// dateAfter returns the date of a version that follows another. It is never earlier, or a condition on a date would miss the change.
+// It is later only if some clock says so, since a second for each write would take a busy key far into the future.
+func dateAfter(previous, own, clients time.Time) time.Time {
+	if !own.Before(previous) {
+		return own
+	} else if clients.After(previous) {
+		return previous.Add(time.Second)
+	}
+	return previous
+}
+
 func (r *record) encode() ([]byte, error) {
 	meta, err := json.Marshal(r)
 	if len(meta) > archive.MaxMetaBytes {

@@ -58,6 +58,7 @@ type gateway struct {
 	backend.BackendUnsupported
 	*shared
 	ctx       context.Context
+	signedAt  time.Time    // by the clock of the request's client
 	isAwaited func() error // see [gateway.serving]; it is nil for a request that changes nothing
 }
 

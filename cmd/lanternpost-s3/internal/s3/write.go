@@ -147,7 +147,7 @@ func (w *write) settings() (*bucket, error) {
 }
 
 func (w *write) save(b *bucket, r *record, uploaded bool) error {
-	r.Version, r.Null, r.Modified = w.version, b.Versioning != types.BucketVersioningStatusEnabled, now()
+	r.Version, r.Null, r.Modified = w.version, b.Versioning != types.BucketVersioningStatusEnabled, dateAfter(value(w.current).Modified, now(), w.signedAt)
 	c := archive.Commit{Name: w.name, Base: w.revision, Gap: w.gap, Uploaded: uploaded, Options: client.PutOptions{MakesRoom: r.Marker}}
 	if b.Versioning == "" && w.revision != w.reserved { // to erase that would take another revision, and free nothing
 		c.Options.PruneThrough = w.revision
