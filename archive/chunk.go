@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/shelf"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -40,7 +41,7 @@ func newSpace(name string) Space {
 	return Space(hash[:])
 }
 
-const chunkPrefix = reservedPrefix + "chunk/"
+const chunkPrefix = record.ChunkPrefix
 
 // A ChunkID names a chunk within a collection.
 type ChunkID struct {

@@ -85,7 +85,7 @@ func mayHaveGiven(entry *record.Collection, key proof.Key) bool {
 type namesOnly struct{ Layout }
 
 func (namesOnly) Chunk(name string) (id, space string) {
-	if strings.HasPrefix(name, record.ReservedPrefix+"chunk/") {
+	if strings.HasPrefix(name, record.ChunkPrefix) {
 		return name, name
 	}
 	return "", ""

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/manifest"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -83,14 +85,18 @@ type Obstacle struct {
 	Manifest bool // some say that it begins as a folder's; otherwise they cannot read it
 }
 
-// Put saves data as the newest revision of a block, and returns its proof. Data that begin as one of a home's secrets are ErrBadInput.
+// Put saves data as the newest revision of a block, and returns its proof. Data that hold one of a home's secrets are ErrBadInput.
 // If the error is a [Caveat], the write is saved and its block is returned too, but it may miss its stamp, and is best made again.
 func (c *Client) Put(ctx context.Context, name string, data []byte, o PutOptions) (_ *Block, err error) {
 	defer annotate(&err, "put", name)
 	if len(data) > proof.MaxBlockBytes {
 		return nil, ErrTooLarge
-	} else if what := home.SecretIn(data); what != "" {
-		return nil, fmt.Errorf("%w: the data are %s, and whoever can reach the network can read a block", ErrBadInput, what)
+	}
+	// The file of a chunk has been searched as a whole, unless an earlier release stored it, and then it must stay mendable.
+	if !strings.HasPrefix(name, record.ChunkPrefix) {
+		if what := home.SecretIn(data); what != "" {
+			return nil, fmt.Errorf("%w: the data hold %s, and whoever can reach the network can read a block", ErrBadInput, what)
+		}
 	}
 	if !o.Enrolled && manifest.MayNameChunks(data) {
 		if err := c.enrol(ctx, name); err != nil {

@@ -190,6 +190,9 @@ func TestRepliesMisleadNoClient(t *testing.T) {
 		if reply, _ := g.ask("PUT", key, secret); reply.StatusCode != http.StatusForbidden {
 			t.Errorf("a put of %s gets %s", path, reply.Status)
 		}
+		if reply, _ := g.ask("PUT", key, append(noise(300<<10), secret...)); reply.StatusCode != http.StatusForbidden {
+			t.Errorf("%s at the end of an object gets %d", path, reply.StatusCode)
+		}
 		if _, err := g.part(g.begin(key), 1, secret); status(err) != http.StatusForbidden {
 			t.Errorf("%s as a part gives %v", path, err)
 		}

@@ -21,6 +21,8 @@ const (
 	MaxScopeBytes = 256
 	// ReservedPrefix begins the names of the blocks that folders are made of.
 	ReservedPrefix = ".lanternpost/"
+	// ChunkPrefix begins the names of the chunks of folders and objects.
+	ChunkPrefix = ReservedPrefix + "chunk/"
 )
 
 // A Guard is the part of a collection's entry that limits what one key can destroy. See journal/retention.md.

@@ -34,26 +34,12 @@ func hashType(a types.ChecksumAlgorithm) utils.HashType {
 	return utils.HashType(strings.ToLower(string(a)))
 }
 
-// refuseSecret keeps a home's keys from being published. It leaves the body to be read from its start.
-func refuseSecret(key string, b *body) error {
-	head, err := io.ReadAll(io.LimitReader(b, home.KeyHeadBytes))
-	if err != nil {
-		return err
-	} else if secret := home.SecretIn(head, key); secret != "" {
-		return s3err.APIError{Code: "AccessDenied", Description: "This is " + secret + ", and whatever is saved here is public.", HTTPStatusCode: http.StatusForbidden}
-	}
-	b.Reader = io.MultiReader(bytes.NewReader(head), b.Reader)
-	return nil
-}
-
 // store uploads a body for the object with a name, and makes it r's content.
 // The front end reports a bad signature or hash by failing the last read, so nothing may be saved before this returns.
 func (g *gateway) store(name string, b body, r *record) (err error) {
-	b.Reader = &finalReader{from: b.Reader, left: *b.length}
+	b.Reader = home.Guard(&finalReader{from: b.Reader, left: *b.length}, r.Key)
 	if value(b.length) > maxObjectBytes {
 		return s3err.GetAPIError(s3err.ErrEntityTooLarge)
-	} else if err := refuseSecret(r.Key, &b); err != nil {
-		return err
 	}
 	if b.isPart || value(b.length) > archive.MaxInlineBytes { // any grant may store chunks, which no name would lead to
 		if err := g.blocks.MayWrite(g.ctx, name); err != nil {
@@ -71,6 +57,9 @@ func (g *gateway) store(name string, b body, r *record) (err error) {
 		return err
 	}
 	r.content, err = g.archive.UploadContent(g.ctx, name, summed, !b.isPart)
+	if secret, found := errors.AsType[home.SecretError](err); found {
+		return s3err.APIError{Code: "AccessDenied", Description: "This holds " + string(secret) + ", and whatever is saved here is public.", HTTPStatusCode: http.StatusForbidden}
+	}
 	r.size = r.content.Size()
 	if r.ETag = backend.GenerateEtag(tag); b.sum.Algorithm != "" {
 		r.Checksum = checksum{b.sum.Algorithm, types.ChecksumTypeFullObject, summed.Sum()}
