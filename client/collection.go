@@ -98,7 +98,7 @@ func (c *Client) GrantWith(ctx context.Context, layout Layout, w Writer) (*proof
 		return nil, fmt.Errorf("%w: a grant's prefix is at most %d bytes of UTF-8, without control characters", ErrBadInput, record.MaxScopeBytes)
 	}
 	wanted := record.Scope{Writer: w.Key, Prefix: w.Prefix, Prunes: w.Prunes}
-	if grant, ok := c.authority(); ok && grant.Allows(proof.MayGrant) && !c.narrows(ctx, wanted) {
+	if grant, ok := c.authority(); ok && grant.Allows(proof.MayGrant) && c.mayWiden(ctx, wanted) {
 		if err := c.disown(ctx, layout, w.Key, false); err != nil {
 			return nil, fmt.Errorf("grant: %w", err)
 		}
@@ -144,14 +144,17 @@ func (c *Client) GrantWith(ctx context.Context, layout Layout, w Writer) (*proof
 	return grant, err
 }
 
-// narrows reports whether a scope is known to give its key no right that it lacks. To take rights away must not wait for a listing.
-func (c *Client) narrows(ctx context.Context, to record.Scope) bool {
+// mayWiden is false if a scope is known to give its key no right that it lacks, or there is no room for the key. Neither must wait for a listing.
+func (c *Client) mayWiden(ctx context.Context, to record.Scope) bool {
 	rules, err := c.rules(ctx)
 	if err != nil {
-		return false
+		return true
 	}
 	has, writes := rules.Entry.ScopeOf(to.Writer, rules.Date)
-	return writes && strings.HasPrefix(to.Prefix, has.Prefix) && (has.Prunes || !to.Prunes)
+	if !writes {
+		return len(rules.Entry.Writers) < record.MaxWriters
+	}
+	return !strings.HasPrefix(to.Prefix, has.Prefix) || to.Prunes && !has.Prunes
 }
 
 // ownBid returns a bid of the client's own key, with no name.

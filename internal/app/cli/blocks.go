@@ -273,7 +273,7 @@ func (cmd *pruneCommand) Run(whole context.Context, g *globals) error {
 		if err := g.resolve(ctx, c, &cmd.Name); err != nil {
 			return err
 		}
-		history, err := c.LogWith(ctx, cmd.Name, client.LogOptions{Final: !cmd.DryRun && c.Network().RequireLevel8(ctx) == nil})
+		history, err := c.Log(ctx, cmd.Name)
 		if err != nil {
 			return err
 		}
