@@ -239,3 +239,15 @@ func TestWithoutFinalLogsChunksAreErasedOnlyWithTheirWholeFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestASweepWhoseClockIsAheadErasesWhatIsDue(t *testing.T) {
+	d := newDesk(t)
+	d.does(writer, letter, proof.Change{})
+	kept := d.does(writer, letter, proof.Change{})
+	d.does(writer, letter, proof.Change{HideBelow: d.does(writer, letter, proof.Change{HideBelow: kept})})
+	d.failures = []error{wire.ErrRetained}
+	r, err := d.sweep("").Run()
+	if log := d.logs[letter]; err != nil || len(r.Kept) > 0 || log[len(log)-1].Revision() != kept {
+		t.Errorf("%d revisions are left by %+v, %v", len(log), r, err)
+	}
+}

@@ -57,7 +57,7 @@ func (s *Sweep) report(m *marks, erasing bool) {
 
 // finish is report for the chunks.
 func (s *Sweep) finish(chunks []*block, m *marks, erasing bool) Result {
-	explained := len(s.result.Kept) > 0 || s.lagging
+	explained := len(s.result.Kept) > 0 || s.lagging.Load()
 	for _, c := range chunks {
 		users := m.users[c.space]
 		switch need := m.needs[c.id]; {
@@ -96,7 +96,9 @@ func (s *Sweep) account(b *block) bool {
 	}) {
 		s.doubt(b.name, errNoStamp)
 	}
-	s.lagging = s.lagging || lags
+	if lags {
+		s.lagging.Store(true)
+	}
 	return !lags
 }
 

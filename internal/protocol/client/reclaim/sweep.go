@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"sync/atomic"
 
@@ -36,7 +37,7 @@ type Sweep struct {
 
 	scaffolds []string           // of Only
 	doubted   map[[2]string]bool // by name and reason
-	lagging   bool               // members have refused an erasure that will be due for them in a moment
+	lagging   atomic.Bool        // members have refused an erasure that will be due for them in a moment
 	result    Result
 	freed     atomic.Int64
 }
@@ -231,12 +232,36 @@ func (s *Sweep) rescue(c *block, m *marks) {
 
 // erase carries out those of a block's orders that are due, and reports whether it has.
 func (s *Sweep) erase(b *block) bool {
-	if b.erasable.IsZero() || !s.repeat(b, proof.Change{KeepFrom: b.erasable}) {
+	erase := func() bool { return s.repeat(b, proof.Change{KeepFrom: b.erasable}) }
+	if b.erasable.IsZero() || !erase() && !(s.settleForLess(b) && erase()) {
 		return false
 	}
 	s.freed.Add(max(b.weightBelow(b.erasable)-b.newest().weight(), 0))
 	b.keepFrom = b.erasable
 	return true
+}
+
+// settleForLess is for an erasure that members have refused as early. This client's clock may be ahead, so it asks them which
+// of the block's orders are due, and reports whether any is. A block that keeps getting orders would otherwise never be erased.
+func (s *Sweep) settleForLess(b *block) bool {
+	if !errors.Is(b.err, wire.ErrRetained) {
+		return false
+	}
+	var reaches []proof.Revision
+	for _, o := range s.waitingOrders(b) {
+		if b.erasable.After(o.Below) {
+			reaches = append(reaches, o.Below)
+		}
+	}
+	slices.SortFunc(reaches, proof.Revision.Compare)
+	due := sort.Search(len(reaches), func(i int) bool {
+		return s.Collection.Permit(b.name, proof.Change{Deleted: true, Conditional: true, Parent: b.newest().Revision, KeepFrom: reaches[i]}) != nil
+	})
+	if due > 0 {
+		b.erasable = reaches[due-1]
+		s.lagging.Store(true)
+	}
+	return due > 0
 }
 
 // doomed returns the chunks that this sweep should be able to erase. The permit shows that a chunk's order is with t members, and so that
