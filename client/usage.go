@@ -29,7 +29,7 @@ func (c *Client) Usage(ctx context.Context) (Usage, error) {
 	if err != nil {
 		return Usage{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	// The stewards add up what members have weighed, which those do once in a heartbeat.
+	// The stewards add up what members have weighed, which those do once in a heartbeat while a collection changes by a thousandth of its quota or more.
 	weighing := c.network.config.Genesis.Timing.Heartbeat.Std() * 5 / 4
 	return Usage{u.QuotaBytes, u.Bytes, asked.Add(-u.Age).Add(-weighing)}, nil
 }

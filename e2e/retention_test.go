@@ -39,15 +39,16 @@ func TestOrdersWaitAndSpaceComesBack(t *testing.T) {
 		retention time.Duration
 		tell      func(curator)
 	}{
-		"a stolen key":        {time.Hour, curator.losesItsKey},
-		"a void order":        {time.Second, curator.revokesAWriter},
-		"an imported order":   {time.Second, curator.importsOrders},
-		"a limited grant":     {time.Hour, curator.grantsAPrefix},
-		"a pruned folder":     {time.Second, curator.prunesAFolder},
-		"a copied manifest":   {time.Second, curator.copiesAManifest},
-		"chunks of no name":   {time.Second, curator.inheritsAFolder},
-		"an add beside gc":    {time.Second, curator.addsSlowly},
-		"a late recovery key": {time.Hour, curator.addsARecoveryKey},
+		"a stolen key":                    {time.Hour, curator.losesItsKey},
+		"a void order":                    {time.Second, curator.revokesAWriter},
+		"an imported order":               {time.Second, curator.importsOrders},
+		"a limited grant":                 {time.Hour, curator.grantsAPrefix},
+		"a pruned folder":                 {time.Second, curator.prunesAFolder},
+		"a copied manifest":               {time.Second, curator.copiesAManifest},
+		"a copy of a manifest is deleted": {time.Hour, curator.deletesACopy},
+		"chunks of no name":               {time.Second, curator.inheritsAFolder},
+		"an add beside gc":                {time.Second, curator.addsSlowly},
+		"a late recovery key":             {time.Hour, curator.addsARecoveryKey},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -330,10 +331,33 @@ func (k curator) copiesAManifest() {
 	}
 	k.does(k.Delete(ctx, "old name", client.PutOptions{}))
 	k.does(k.folders.Tend(ctx, "old name"))
+	chunks, err := k.List(ctx, client.ListOptions{Prefix: ".lanternpost/chunk/"})
+	if k.does(nil, err); len(chunks.Entries) == 0 {
+		k.Error("the chunks of a live copy are hidden")
+	}
+	for _, e := range chunks.Entries { // as an earlier release did
+		k.does(k.Delete(ctx, e.Name, client.PutOptions{}))
+	}
 	k.imported().has("new name", proof.Revision{}, dir)
 	k.sweep()
 	k.fails(client.ErrNoRevision)(k.Get(ctx, "old name", client.GetOptions{Revision: manifest.Revision}))
 	k.has("new name", proof.Revision{}, dir)
+}
+
+func (k curator) deletesACopy() {
+	ctx := k.Context()
+	k.add(k.tree("map"), "original")
+	manifest, err := k.Get(ctx, "original", client.GetOptions{})
+	k.does(nil, err)
+	k.does(k.Put(ctx, "copy", manifest.Data, client.PutOptions{}))
+	for _, name := range []string{"copy", "original"} {
+		k.does(k.Delete(ctx, name, client.PutOptions{}))
+		k.does(k.folders.Tend(ctx, name))
+		chunks, err := k.List(ctx, client.ListOptions{Prefix: ".lanternpost/chunk/"})
+		if k.does(nil, err); len(chunks.Entries) > 0 != (name == "copy") {
+			k.Errorf("once the %s is deleted, %d chunks are shown", name, len(chunks.Entries))
+		}
+	}
 }
 
 // inheritsAFolder has one as earlier releases left them: its space follows from no name, and it is in no roster.

@@ -18,6 +18,15 @@ Every file was read twice and hashed three times, at about 4 s a GiB, though not
 No program can set a file's time of last change. But a write through a mapping moves it only when the page was clean, and in tmpfs never. So a file is stamped only at the end of the watch that `add` already keeps, which has excluded writers or written the pages back, and only on file systems where that is enough.
 Each stamp's hash covers its own contents, so a damaged one is only a miss. Every chunk is still confirmed with its cohort. If one is not, the whole tree is read as before.
 
+Times are not durable with the bytes, so [a stamp holds for one mounting](bugs/archive-6704.md) of its disk.
+
+| what names a mounting | why, or why not |
+|---|---|
+| The boot alone, or the file system's id | A disk that is pulled out and put back has the same. |
+| The mount's number in `mountinfo` | It is used again at once. |
+| The boot and the mount's unique number | It needs Linux 6.8, and differs in each new container. It serves where the next cannot. |
+| **The boot, and the inode of the disk's folder in `/sys/fs`** | ext4, XFS and F2FS make that folder anew whenever they take up a disk. |
+
 ## Measured
 
 Seconds for an unchanged tree, three alternating runs, with the network and the client on two cores of a busy machine. restic 0.14 had a local repository in memory.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** A file with another time counted as kept if its bytes were the same, which those of all empty files are.
 
-**Fix.** An empty file counts only with its own time, and what cannot be stored counts as gone. A stray file with the same name and the same bytes, or such a link, still counts as kept.
+**Fix.** An empty file counts only with its own time, and what cannot be stored counts as gone. A stray file with the same name and the same bytes, or such a link, was left to [archive-6705](archive-6705.md).
 
 **Test.** `TestAnEmptyMarkerDoesNotStandForADisk` in `archive`.

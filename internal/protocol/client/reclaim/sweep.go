@@ -99,7 +99,7 @@ func (s *Sweep) Run() (Result, error) {
 	return s.finish(chunks, m, true), nil
 }
 
-// Tend does for the chunks of Only what Run does, short of erasing those that it no longer needs. So it need read no other block.
+// Tend does for the chunks of Only what Run does, short of erasing those that it no longer needs. So it reads only the blocks that are on record as sharing them.
 func (s *Sweep) Tend() (Result, error) {
 	m := s.mark([]string{s.Only}, nil, true)
 	var chunks []*block
@@ -113,9 +113,26 @@ func (s *Sweep) Tend() (Result, error) {
 		chunks = append(chunks, s.readAll(namesOf(slices.DeleteFunc(names, func(c wire.Named) bool { return s.isAtRest(c, m) })))...)
 	}
 	chunks = slices.DeleteFunc(chunks, func(c *block) bool { return c.id == "" || !s.mayOrder(c) })
+	if sharers := s.sharers(chunks); len(sharers) > 0 {
+		for id, n := range s.mark(sharers, nil, true).needs {
+			m.needs[id] = max(m.needs[id], n)
+		}
+	}
 	s.tend(chunks, m)
 	s.report(m, false)
 	return s.finish(chunks, m, false), nil
+}
+
+// sharers returns the blocks besides Only that may name some chunks: its copies, and the folder of which it is a copy.
+// If it overlooks one, that costs an order in vain, which erases nothing and which the next Run takes back.
+func (s *Sweep) sharers(chunks []*block) []string {
+	enrolled := s.readRosters(chunks)
+	var originals []string
+	if slices.ContainsFunc(chunks, func(c *block) bool { return c.space != s.Layout.Space(s.Only) }) {
+		originals, _ = s.Layout.Begun()
+		originals = slices.DeleteFunc(originals, func(name string) bool { _, used := enrolled[s.Layout.Space(name)]; return !used })
+	}
+	return slices.DeleteFunc(enrolled.with(originals), func(name string) bool { return name == s.Only })
 }
 
 func (s *Sweep) each(blocks []*block, f func(*block)) {

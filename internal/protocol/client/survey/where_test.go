@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum/tally"
 	"lanternpost.org/lanternpost/internal/protocol/common/piece"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
@@ -437,6 +438,19 @@ func TestALastQuestionFindsAHolderThatHasJustComeBack(t *testing.T) {
 		got := must(finder.Where(back, s.block, proof.Revision{}, WhereOptions{Expected: true, AskSilent: askSilent}))
 		if (len(got.Holders) > 0) != (i > 0) {
 			t.Errorf("question %d finds %d holders", i, len(got.Holders))
+		}
+	}
+}
+
+func TestWhereHasTheMarksOfARead(t *testing.T) {
+	s := newScarce()
+	for now, want := range map[proof.Time]tally.Caveat{s.Now: {}, s.second.Charter.Expires.Add(time.Hour): {Unanchored: true}} {
+		link := rpctest.NewLink(now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
+			return s.answer(to, request), time.Millisecond
+		})
+		w, err := s.finder().Where(link, s.block, proof.Revision{}, WhereOptions{})
+		if err != nil || w.Doubts() != want || w.Anchored == want.Unanchored {
+			t.Errorf("it gives %+v and %v", w, err)
 		}
 	}
 }

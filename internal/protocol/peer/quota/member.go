@@ -36,6 +36,7 @@ type Tracker struct {
 	mu     sync.Mutex
 	seats  map[proof.Prefix]weighing
 	strays map[proof.Key]int64 // what lay outside the seats at the last Update
+	held   map[proof.Key]int64 // what the whole store had just before that
 
 	overdrafts map[account]*overdraft
 	reprieves  map[account]*reprieve
@@ -141,11 +142,32 @@ func (tr *Tracker) Update(s *store.Store, seats []*wire.Route) error {
 	maps.DeleteFunc(strays, func(_ proof.Key, bytes int64) bool { return bytes <= 0 })
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
-	tr.strays = strays
+	tr.strays, tr.held = strays, held
 	maps.DeleteFunc(tr.seats, func(prefix proof.Prefix, _ weighing) bool { return !seated[prefix] })
 	maps.DeleteFunc(tr.overdrafts, func(a account, _ *overdraft) bool { return !seated[a.seat] })
 	maps.DeleteFunc(tr.reprieves, func(a account, _ *reprieve) bool { return !seated[a.seat] })
 	return nil
+}
+
+// driftShare is the part of a quota by which a peer's weights may be out before it weighs again. It is far below what an add takes for small.
+const driftShare = 1000
+
+// Outdated reports whether some collection with a quota has grown or shrunk so much since the last Update that the stewards' count would mislead.
+// Only bytes that the store has taken count, so a stranger cannot have the seats weighed.
+func (tr *Tracker) Outdated(s *store.Store, quotaOf func(proof.Key) int64) bool {
+	now := s.CollectionWeights()
+	tr.mu.Lock()
+	then := tr.held
+	tr.mu.Unlock()
+	for _, held := range []map[proof.Key]int64{now, then} {
+		for collection := range held {
+			drift := max(now[collection]-then[collection], then[collection]-now[collection])
+			if quota := quotaOf(collection); quota > 0 && drift > quota/driftShare {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // weigh reads the revisions of a seat only if they have changed since it was last weighed.
