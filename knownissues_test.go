@@ -106,7 +106,7 @@ func TestEveryPromiseIsListedWithTestsThatExist(t *testing.T) {
 		}
 	})
 	checkPromises(t, "P", 108, declared)
-	checkPromises(t, "N", 70, declared)
+	checkPromises(t, "N", 75, declared)
 }
 
 // checkPromises checks the rows whose numbers follow one letter.

@@ -10,8 +10,8 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | about | entries |
 |---|---|
 | proofs | [their format](proof-format.md), [signatures](signatures.md), [believing signers who have left](anchoring.md), [outlasting the stewards](bridges.md), [the size of a cohort](cohort-size.md) |
-| reads and writes | [floors](floors.md), [settling a read](settling.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [freeing their space](freeing-space.md), [retention and recovery keys](retention.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [what a restore may replace](restoring.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [export and import](export.md), [freezing](freezing.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
-| the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [packages and invitations](packaging.md), [what it forgets](forgetting.md) |
+| reads and writes | [floors](floors.md), [settling a read](settling.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that land late](late-writes.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [freeing their space](freeing-space.md), [retention and recovery keys](retention.md), [who gives an order](giving-orders.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [what a restore may replace](restoring.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [export and import](export.md), [freezing](freezing.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
+| the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [leaps of the date](leaps.md), [failed replays](failed-replays.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [packages and invitations](packaging.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [seats by capacity](capacity.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [spare copies](spare-copies.md), [disks that fail](disk-health.md), [starting anew](starting-anew.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [its derived keys](derived-keys.md), [a peer with 20 TB](large-peer.md), [restored backups](backups.md) |
 | the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [gathering a block](gather.md), [waiting for heads](late-heads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [whole copies](whole-copies.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
@@ -44,6 +44,7 @@ A bug's name gives the area or the check in which it was found.
 
 Each file says what was tried, or that nothing was. [The known issues](../docs/known-issues.md) list the same bugs for users.
 
+- [writes-6005](bugs/writes-6005.md): A log can show an attempt that was never saved
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
 - [store-940](bugs/store-940.md): Writes at the same moment, or beside a prune, can take a collection past its limit in one cohort
@@ -105,6 +106,74 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [stewards-6406](bugs/stewards-6406.md): `raise-level 8` skips its check if it races the rise to 7
+- [outside-6405](bugs/outside-6405.md): `up` never resumes once most peers' folders are gone
+- [outside-6404](bugs/outside-6404.md): `up` never resumes once its collection is frozen
+- [stewards-6403](bugs/stewards-6403.md): A steward signs the epochs of a replay before it knows that its rules are the ledger's
+- [stewards-6402](bugs/stewards-6402.md): A program with other rules makes all stewards set their ledgers aside, for good
+- [stewards-6401](bugs/stewards-6401.md): After an outage of the stewards, an added recovery key works early, and nobody is warned
+- [stewards-6400](bugs/stewards-6400.md): After an outage of the stewards, orders erase before the retention, and `--since` misses them
+- [archive-6320](bugs/archive-6320.md): a gateway with a slow clock dated a version before the last
+- [archive-6319](bugs/archive-6319.md): `MfaDelete` got 200, and was not carried out
+- [archive-6318](bugs/archive-6318.md): a second gateway admitted an object that could not fit
+- [archive-6317](bugs/archive-6317.md): trailing checksums from minio-go were called wrong
+- [archive-6316](bugs/archive-6316.md): a grant for a bucket could not upload in parts
+- [archive-6315](bugs/archive-6315.md): a deleted folder made S3 listings time out
+- [archive-6314](bugs/archive-6314.md): a writer with one prefix could show any key in a listing
+- [archive-6313](bugs/archive-6313.md): versions and markers were listed out of order
+- [archive-6312](bugs/archive-6312.md): lists of ETags and weak ones never matched
+- [archive-6311](bugs/archive-6311.md): a presigned put was not held to its link
+- [archive-6310](bugs/archive-6310.md): a part copied from an open range gained a byte
+- [archive-6309](bugs/archive-6309.md): a put that its grant forbade spent the quota for good
+- [archive-6308](bugs/archive-6308.md): to abort an upload ordered a deleted object erased
+- [archive-6307](bugs/archive-6307.md): a part that raced a completion kept its space
+- [archive-6306](bugs/archive-6306.md): a bucket was deleted over puts that got 200
+- [archive-6305](bugs/archive-6305.md): to delete one S3 version erased another, and a put could take effect twice
+- [archive-6304](bugs/archive-6304.md): connections with no key shut everybody out of S3
+- [archive-6303](bugs/archive-6303.md): unsigned bytes were saved if the closing chunk was left out
+- [archive-6302](bugs/archive-6302.md): a bucket that was brought back lost its versioning
+- [archive-6301](bugs/archive-6301.md): a copy onto itself undid a put
+- [archive-6300](bugs/archive-6300.md): an empty condition or version id was passed over
+- [archive-6218](bugs/archive-6218.md): `restore --sync --overwrite` emptied another disk that was mounted in its target
+- [archive-6217](bugs/archive-6217.md): `restore` of an object never replaced its older version
+- [archive-6216](bugs/archive-6216.md): A resumed `restore` forgot the top's permissions and time
+- [archive-6215](bugs/archive-6215.md): A read-only top stopped the next `restore`
+- [archive-6214](bugs/archive-6214.md): A change of case stopped a mirror on exFAT
+- [archive-6213](bugs/archive-6213.md): Root's `lost+found` stopped every delete in a mirror
+- [archive-6212](bugs/archive-6212.md): `restore` lost an edit that came between its last look and its rename
+- [archive-6211](bugs/archive-6211.md): `restore --sync` broke a repository that it said it kept
+- [archive-6210](bugs/archive-6210.md): `restore` destroyed an edit that kept the file's size and time
+- [archive-6209](bugs/archive-6209.md): `restore --sync` deleted a file on the word of an unconfirmed log
+- [archive-6208](bugs/archive-6208.md): An export did not mend its damaged genesis
+- [archive-6207](bugs/archive-6207.md): `import` failed for good over erased tombstones
+- [archive-6206](bugs/archive-6206.md): A later export left a kept proof unchecked
+- [archive-6205](bugs/archive-6205.md): A later export took the stamp off a kept proof
+- [archive-6204](bugs/archive-6204.md): `import` passed over a lost proof unasked
+- [archive-6203](bugs/archive-6203.md): A journal that two networks' exports shared rolled a block back
+- [archive-6202](bugs/archive-6202.md): An import turned an erasure's tombstone into a delete in force
+- [archive-6201](bugs/archive-6201.md): `move` hid a revision that a prune had kept
+- [archive-6200](bugs/archive-6200.md): `import --replace` of an older backup erased what a `move` had brought
+- [archive-6115](bugs/archive-6115.md): a `gc` whose clock was ahead never erased a block that kept getting orders
+- [archive-6114](bugs/archive-6114.md): `accept FILE` called a whole grant incomplete
+- [archive-6113](bugs/archive-6113.md): the chunks of a folder that an earlier release had pruned were never freed or named
+- [archive-6112](bugs/archive-6112.md): `delete FOLDER/PATH` said deleted, and the file stayed public
+- [archive-6111](bugs/archive-6111.md): `replace-owner` at a spent quota locked everybody out
+- [archive-6110](bugs/archive-6110.md): `cancel` said that nothing was written, and took effect
+- [archive-6109](bugs/archive-6109.md): `cancel --since` opened finished uploads again
+- [archive-6108](bugs/archive-6108.md): a second `cancel --since` took back the orders that the first had left
+- [archive-6107](bugs/archive-6107.md): `gc` doubled a folder whose delete had been cancelled
+- [archive-6106](bugs/archive-6106.md): `cancel` with flags brought back other versions than `orders` showed
+- [archive-6105](bugs/archive-6105.md): an empty `--prefix` granted everything
+- [archive-6104](bugs/archive-6104.md): `prune --recovery-key` said "erased", and left the files public
+- [archive-6103](bugs/archive-6103.md): `erase` of a multipart object exited with 0 and erased nothing
+- [archive-6102](bugs/archive-6102.md): void orders came back to life when their key got rights again
+- [archive-6101](bugs/archive-6101.md): `gc` made an unanchored revision anchored
+- [writes-6100](bugs/writes-6100.md): `revoke` signed a thief's last deletes as the owner's
+- [writes-6004](bugs/writes-6004.md): An unchanged `add` succeeded beneath an aborted write, and in a frozen collection
+- [writes-6003](bugs/writes-6003.md): One put took effect twice, and undid later writes
+- [writes-6002](bugs/writes-6002.md): A paused `gc` erased what `cancel` had brought back
+- [writes-6001](bugs/writes-6001.md): `gc` erased the chunks of a put that then succeeded
+- [writes-6000](bugs/writes-6000.md): To delete one version of an object erased another, whose put had succeeded
 - [archive-6507](bugs/archive-6507.md): `verify` blamed a signed file for its twin
 - [archive-6506](bugs/archive-6506.md): `find` missed Greek names in another case
 - [archive-6505](bugs/archive-6505.md): A zip file moved old dates a century ahead
