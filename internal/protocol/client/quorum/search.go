@@ -21,8 +21,9 @@ const (
 	// guideWaves are enough for a search that peers are answering: the first, and two of twice the width.
 	// The stewards are asked only after those, unless there is nobody else to ask.
 	guideWaves = 3
-	// longestLull bounds the wait between two waves, so that a search still gets through all that a client remembers within ten seconds.
-	longestLull = time.Second
+	// longestLull bounds the wait between two waves, and mostWaves their number, so that a search gets through everybody within ten seconds.
+	// So many waves of the usual width take in all that a client remembers. A genesis can name more, and then they are wider.
+	longestLull, mostWaves = time.Second, 11
 )
 
 // A search finds the route to one block. It asks several guides at once, each of which has the whole
@@ -110,8 +111,11 @@ func (s *search) lineUp(members []proof.Contact) {
 // those who have been silent come last, so that they are off the path of any call that others can serve.
 func (s *search) wave() bool {
 	before, width := s.waiting, searchWidth<<min(s.waves, 1)
-	if s.waves >= guideWaves && s.heardEnough() {
-		width = 0
+	if left := max(mostWaves-s.waves, 1); s.waves >= guideWaves {
+		width = max(width, (len(s.queue)+left-1)/left)
+		if s.heardEnough() {
+			width = 0
+		}
 	}
 	for ; len(s.queue) > 0 && s.waiting < before+width; s.queue = s.queue[1:] {
 		if s.peers.Get(s.queue[0].ID).Silent {

@@ -319,3 +319,21 @@ func TestAReaderFindsItsLastLiveGuideWithTheStewardsDown(t *testing.T) {
 		t.Errorf("the read took %v; fresh %v, stewards asked %v, error %v", took, got.Fresh, w.stewardsAsked, err)
 	}
 }
+
+func TestAReaderFindsTheOneLiveSeedHoweverManyThereAre(t *testing.T) {
+	for _, seeds := range []int{200, 1000} {
+		for live := 0; live < seeds; live += seeds / 20 {
+			w := newWayfarer()
+			for i := range seeds {
+				w.net.Genesis.Seeds = append(w.net.Genesis.Seeds, proof.Contact{ID: proof.Key{byte(i), 2, byte(i >> 8)}})
+			}
+			w.net.Genesis.Seeds[live].ID = proof.Key{0, 1}
+			start := w.net.Now.Std()
+			link := rpctest.NewLink(start, time.Minute, w.answer)
+			got, err := quorum.NewClient(w.net.Verifier(), 8, nil).Read(link, quorum.Read{Block: w.newest.Proof.Proposal.Block()})
+			if took := link.Now().Sub(start); err != nil || !got.Fresh || took > 10*time.Second {
+				t.Errorf("with seed %d of %d, the read took %v; fresh %v, error %v", live, seeds, took, got.Fresh, err)
+			}
+		}
+	}
+}
