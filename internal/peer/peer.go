@@ -142,8 +142,8 @@ func (l *lineage) open(c Config, rest time.Duration) (_ *Peer, err error) {
 		Network: c.Genesis.Network, Identity: p.identity, Listen: c.Listen, Announce: c.Announce, MapPort: c.MapPort, Log: c.Log,
 		MaxBytesPerSecond: c.MaxBytesPerSecond, Waited: p.pacer.Waited,
 		Relays:    func() []proof.Contact { <-assembled; return p.acquaintances() },
-		Landmarks: p.landmarks,
-		Knows:     p.knows, Redundant: p.redundant,
+		Landmarks: p.landmarks, Callers: p.callers,
+		Knows: p.knows, Redundant: p.redundant,
 		Aim: p.aim, Await: func(r *wire.FetchPiece, resume func()) bool { return p.hot.Await(r, resume) },
 		Crowded: func(m wire.Message) bool { return p.hot.Withholds(m) },
 		Honours: func(from proof.Key, at netip.Addr, encoded []byte) time.Time {
@@ -325,6 +325,16 @@ func (p *Peer) landmarks() []proof.Contact {
 		return nil
 	}
 	return p.agent.Landmarks()
+}
+
+// callers estimates how many peers the network has, from how finely its blocks are divided among cohorts.
+func (p *Peer) callers() int {
+	g := p.verifier.Genesis()
+	if p.known.Load() == nil {
+		return g.FoundingPeers
+	}
+	depth := min(p.agent.Directory.Table().Prefix(proof.BlockID(p.identity.Key())).Len, 24) // which is far more than any network has
+	return max(g.FoundingPeers, g.CohortSize<<depth/g.SeatsPerPeer)
 }
 
 // acquaintances returns the peers in this one's routes and directory, in a random order.

@@ -108,7 +108,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 		To: datagram.Target{ID: to.ID, Addr: addr}, Body: p.frame[headerBytes:], Long: !wantsHead(o.request) && !rpc.Is[*wire.Clearance](o.request), Bulk: bulk, Wanted: o.wanted, Timeout: o.timeout, Moved: o.watcher,
 		Urgent: key.class == wire.Read || key.class == wire.Write,
 		Page:   rpc.Is[*wire.ListNames](o.request),
-		Trial:  func(over func()) { n.tryStream(to, over) },
+		Trial:  func(over func()) { n.tryStream(to, addr, over) },
 		Done: func(reply []byte, err error) {
 			if errors.Is(err, datagram.ErrNoPath) {
 				n.datagrams.Peers.Setbacks.Count(flow.Streamed)
@@ -133,7 +133,7 @@ func (n *Node) call(to proof.Contact, addr netip.AddrPort, o outgoing) {
 
 // tryStream finds out whether a node can be reached by stream. Any reply shows that, even a refusal.
 // The connection then serves the calls that turn to it.
-func (n *Node) tryStream(to proof.Contact, over func()) {
+func (n *Node) tryStream(to proof.Contact, addr netip.AddrPort, over func()) {
 	asked := time.Now()
 	p, err := newParcel(new(wire.Query))
 	if err != nil {
@@ -143,6 +143,7 @@ func (n *Node) tryStream(to proof.Contact, over func()) {
 	n.sendFrame(to, keyOf(to, wire.Read), p, stallTimeout, nil, func(_ []byte, err error) {
 		if err == nil {
 			n.datagrams.Bypassed(asked)
+			n.datagrams.Reached(datagram.Target{ID: to.ID, Addr: addr})
 		}
 		over()
 	})

@@ -68,6 +68,8 @@ type Config struct {
 	// With the other changes of journal/bugs/faults-1.md, a crowd on narrow lines missed none of 374 reads; the pings' own gain was
 	// not measured. It is off because it needs a list of nodes. Peers and stewards set it.
 	Landmarks func() []proof.Contact
+	// Callers, if set, returns how many peers send heartbeats to the same stewards, and so would dial a silent one together. It must not block.
+	Callers func() int
 	// MapPort lets such a node, if it cannot be reached, ask its router to forward a port.
 	// That sends UPnP and NAT-PMP packets to the local network.
 	// By UPnP, a hidden peer was reachable directly after 5 to 14 s; no real router has been tried. It is off only for tests and
@@ -231,7 +233,7 @@ func newNode(c Config) (_ *Node, whole bool, _ error) {
 			return nil, false, errors.Join(fmt.Errorf("open a UDP socket: %w", err), n.Close())
 		}
 		n.forwarder = newForwarder(keys)
-		n.datagrams.Peers = cmp.Or(c.Peers, n.datagrams.Peers)
+		n.datagrams.Peers, n.datagrams.Callers = cmp.Or(c.Peers, n.datagrams.Peers), c.Callers
 		if n.uplink.sounder != nil {
 			n.workers.do(n.uplink.sounder.run)
 		}

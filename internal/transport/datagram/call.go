@@ -75,13 +75,13 @@ func (c *Client) start(r Request, p *path, now time.Time) effects {
 	return c.request(call, now)
 }
 
-// probe asks a target for a sign of life, unless that is under way.
-func (c *Client) probe(p *path, now time.Time) effects {
-	if p.probing {
+// probe asks a target for a sign of life, unless that is under way. A check is always sent: see [Client.question].
+func (c *Client) probe(p *path, check bool, now time.Time) effects {
+	if p.probing && !check {
 		return effects{}
 	}
 	p.probing, p.probed = true, now
-	return c.start(Request{Timeout: probeTimeout, Done: func([]byte, error) {}}, p, now)
+	return c.start(Request{Timeout: probeTimeout, check: check, Done: func([]byte, error) {}}, p, now)
 }
 
 // reckon brings up to date what the window counts as on its way to a call. Until its reply has begun, that
@@ -141,6 +141,8 @@ func (c *Client) nextWaiting() *call {
 	c.waiting = slices.Delete(c.waiting, i, i+1)
 	return next
 }
+
+func (call *call) isProbe() bool { return call.Body == nil && !call.ping }
 
 func (call *call) abandoned() bool { return call.Wanted != nil && call.Wanted.Err() != nil }
 
@@ -208,7 +210,7 @@ func (c *Client) ask(call *call, want []span, body []byte) effects {
 		a.report = call.flight.report(call.asked, call.trip.Least)
 	}
 	// Padding raises what may come back at once. In a probe it tests the path's MTU.
-	pad := stranger && !call.passed || call.Body == nil && !call.ping
+	pad := stranger && !call.passed || call.isProbe()
 	whole := call.retries == 0 && !stranger
 	return effects{to: p.Addr, packet: c.keys.appendAsks(pool.Get(packetBytes * (1 + len(body)/MaxRequestBytes))[:0], p, a, pad, whole)}
 }
@@ -247,6 +249,9 @@ func (c *Client) expect(call *call, now time.Time) {
 	if at := c.trialAt(call); at.After(now) && at.Before(call.lookAt) {
 		call.lookAt = at
 	}
+	if at := call.path.doubt.next; at.After(now) && at.Before(call.lookAt) {
+		call.lookAt = at
+	}
 	c.wakeAt(call.lookAt, now)
 }
 
@@ -268,11 +273,16 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 	if !authentic || !ok {
 		return effects{}
 	}
-	p.state, p.heard, p.cookie = up, now, a.cookie
+	if call.isProbe() {
+		p.state, p.doubt = up, doubt{rest: now.Add(probeTimeout)}
+	} else if p.state != bypassed {
+		p.state = up
+	}
+	p.heard, p.cookie = now, a.cookie
 	if c.noteHeard(now); !p.common {
 		c.witness = p
 	}
-	if !call.answered {
+	if !call.answered && !call.check {
 		c.time(call, a.kind == wait, now)
 	}
 	switch {
@@ -431,7 +441,7 @@ func (c *Client) look(call *call, now time.Time) effects {
 	case call.abandoned():
 		return c.end(call, nil, context.Canceled)
 	case !now.Before(call.deadline.At()):
-		if c.blamesPath(call, now) {
+		if c.blamesPath(call) {
 			p.giveUp(now)
 		}
 		return c.end(call, nil, ErrTimeout)
@@ -442,8 +452,6 @@ func (c *Client) look(call *call, now time.Time) effects {
 		c.expect(call, now)
 		return effects{}
 	case p.state != up && c.seemsBlocked(call, now):
-		// A path that has worked gets the whole timeout: a busy steward would
-		// be no better off if all its callers turned to dialling it.
 		p.giveUp(now)
 		return c.end(call, nil, ErrNoPath)
 	}
@@ -454,20 +462,17 @@ func (c *Client) look(call *call, now time.Time) effects {
 }
 
 // blamesPath reports whether a call that has timed out is a reason to turn to streams.
-func (c *Client) blamesPath(call *call, now time.Time) bool {
-	switch p := call.path; {
+// The silence of a target that has answered before is not: it may be dead or swamped, and only a trial can tell.
+func (c *Client) blamesPath(call *call) bool {
+	switch {
 	case call.retries == 0, call.Body == nil:
 		return false
 	case call.Timeout < 2*c.Peers.Anyone.Lately():
 		return false // nobody answers that quickly just now
 	case call.reply != nil || call.repeated:
 		return true // answers of one packet prove little if the reply itself does not come
-	case p.workedLately(now) && c.heard.After(call.started), c.mayBeStalled(p, now):
-		// Datagrams reach others, so the target is likely dead or swamped.
-		// A steward would be no better off if all its callers turned to dialling it.
-		return false
 	default:
-		return p.heard.Before(call.started)
+		return call.path.heard.IsZero()
 	}
 }
 
@@ -475,7 +480,7 @@ func (c *Client) end(call *call, reply []byte, err error) (e effects) {
 	if delete(c.calls, call.number); !call.Bulk {
 		call.path.calls--
 	}
-	call.path.probing = call.path.probing && (call.Body != nil || call.ping)
+	call.path.probing = call.path.probing && !call.isProbe()
 	if len(c.calls) == 0 { // or an idle peer would wake a second time for each heartbeat
 		c.alarm = time.Time{}
 		c.timer.Stop()

@@ -57,15 +57,16 @@ type Request struct {
 	// until now, and how many of its own bytes came in that time. It must not block.
 	Moved func(since time.Time, bytes int)
 	Done  func(reply []byte, err error) // called once; must not block
-	// Trial, if set, is called when nothing at all answers. It is to try the target by stream, and call [Client.Bypassed] if that works.
+	// Trial, if set, is called when datagrams seem not to get through. It is to try the target by stream, and call [Client.Bypassed] and [Client.Reached] if that works.
 	// The call goes on meanwhile. It must not block, and must call over once, however the try ends.
 	Trial func(over func())
 	// Patient has the request repeated later and less often. It is for one that a whole network sends to the same node,
 	// where a second's queue would otherwise bring four times the packets, and so never end.
-	// From then on, that node's silence is not by itself a reason to dial it.
+	// From then on, the client waits its turn among [Client.Callers] before it dials that node for being silent.
 	Patient bool
 
-	ping bool // see [Client.Ping]
+	ping  bool // see [Client.Ping]
+	check bool // a probe of a path that is in doubt. Its answer does not show that the target serves requests, and so is not timed.
 }
 
 // A Client makes calls from a socket of its own. It is safe for concurrent use.
@@ -73,6 +74,8 @@ type Request struct {
 type Client struct {
 	// Peers holds the round trips by which calls are timed. It may be replaced before the first call.
 	Peers *flow.Peers
+	// Callers, if it is set before the first call, returns how many nodes make the same patient requests. It must not block.
+	Callers func() int
 
 	keys    *Keyring
 	socket  *socket
@@ -152,12 +155,12 @@ func (c *Client) Go(r Request) {
 		todo = effects{done: r.Done, err: net.ErrClosed}
 	case !r.Bulk && p.calls >= maxCalls:
 		todo = effects{done: r.Done, err: ErrNoPath}
-	case p.state != down && (r.ping || !c.Peers.NoDatagrams.Load()):
+	case p.state < down && (r.ping || !c.Peers.NoDatagrams.Load()):
 		todo = c.start(r, p, now)
 	default:
 		todo = effects{done: r.Done, err: ErrNoPath}
 		if now.Sub(p.probed) >= probeInterval {
-			probe = c.probe(p, now)
+			probe = c.probe(p, false, now)
 		}
 	}
 	c.mu.Unlock()
@@ -246,7 +249,7 @@ func (c *Client) tick() {
 	c.mu.Lock()
 	now := time.Now()
 	c.alarm = time.Time{}
-	doubt := false
+	alone := false
 	for _, call := range c.calls {
 		if now.Before(call.lookAt) {
 			c.wakeAt(call.lookAt, now)
@@ -255,11 +258,12 @@ func (c *Client) tick() {
 		if c.beginsTrial(call, now) && call.Trial != nil {
 			todo = append(todo, effects{trial: call.trial()})
 		}
-		doubt = doubt || c.needsWitness(call, now)
+		alone = alone || c.needsWitness(call, now)
+		todo = append(todo, c.question(call, now)...)
 		todo = append(todo, c.look(call, now))
 	}
-	if doubt {
-		todo = append(todo, c.probe(c.witness, now))
+	if alone {
+		todo = append(todo, c.probe(c.witness, false, now))
 	}
 	todo = append(todo, c.admit(now)...)
 	c.mu.Unlock()

@@ -24,10 +24,8 @@ const (
 	timeEvery = time.Second
 	// maxUntimed is more calls than a read makes to one member at once.
 	maxUntimed = 8
-	// For trustFor after an answer, silence is more likely the target's than the path's.
-	trustFor = 2 * time.Minute
-	// forgiveAfter is less than the time between heartbeats.
-	forgiveAfter = 10 * time.Second
+	// A path that is down is tried again after forgiveAfter, if its target has been gone for no longer than restartTime.
+	forgiveAfter, restartTime = 10 * time.Second, 2 * time.Minute
 )
 
 // A Target is a node and where it listens.
@@ -42,6 +40,8 @@ const (
 	untried pathState = iota
 	up
 	down
+	// A stream has been answered where a probe was not. Only a probe's answer undoes that, since short packets may pass where full ones do not.
+	bypassed
 )
 
 // A path is what a client has learnt about reaching one target.
@@ -56,6 +56,7 @@ type path struct {
 	failed  time.Time    // when it was last given up
 	dialled time.Time    // when it was last tried by stream, because nothing answered
 	trials  atomic.Int32 // such tries that are under way
+	doubt   doubt
 	cookie  cookie
 	calls   int       // in progress, but for those that are for bytes
 	flying  int       // the fragments that the shared window counts for its calls
@@ -63,14 +64,12 @@ type path struct {
 	timed   time.Time // when its round trip was last entered in the table of peers
 }
 
-func (p *path) giveUp(now time.Time) { p.state, p.failed = down, now }
-
-func (p *path) workedLately(now time.Time) bool { return now.Sub(p.heard) < trustFor }
+func (p *path) giveUp(now time.Time) { p.state, p.failed = max(p.state, down), now }
 
 // forgive has a path tried again if the reason to shun it is old. Otherwise a steward
 // that has restarted would be dialled by every peer, each for its next heartbeat.
 func (p *path) forgive(now time.Time) {
-	if p.state == down && p.workedLately(now) && now.Sub(p.failed) > forgiveAfter {
+	if p.state == down && now.Sub(p.heard) < restartTime && now.Sub(p.failed) > forgiveAfter {
 		p.state = untried
 	}
 }

@@ -26,20 +26,21 @@ func TestRetriesCatchUpWithASlowPath(t *testing.T) {
 	}
 }
 
-func TestASilentTargetIsNotDialledWhileOthersAnswer(t *testing.T) {
+func TestSilenceAloneGivesUpOnlyAPathThatHasNeverAnswered(t *testing.T) {
 	start := time.Now()
 	now := start.Add(20 * time.Second)
 	for name, c := range map[string]struct {
 		target, anybody time.Time // when each was last heard
 		blamed          bool
 	}{
-		"others answer":       {start.Add(-time.Second), now, false},
-		"nobody answers":      {start.Add(-time.Second), start.Add(-time.Second), true},
-		"silent for too long": {start.Add(-trustFor), now, true},
+		"others answer":         {start.Add(-time.Second), now, false},
+		"nobody answers":        {start.Add(-time.Second), start.Add(-time.Second), false},
+		"silent for long":       {start.Add(-time.Hour), now, false},
+		"it has never answered": {time.Time{}, now, true},
 	} {
 		client := &Client{Peers: flow.NewPeers(1), heard: c.anybody}
 		call := &call{Request: Request{Body: []byte{1}}, path: &path{state: up, heard: c.target}, started: start, retries: 1}
-		if got := client.blamesPath(call, now); got != c.blamed {
+		if got := client.blamesPath(call); got != c.blamed {
 			t.Errorf("%s: blamed the path: %v, want %v", name, got, c.blamed)
 		}
 	}

@@ -2,7 +2,7 @@ package datagram
 
 import "time"
 
-// This file is how a client finds out that its datagrams are being dropped.
+// This file is how a client finds out that its own line drops all datagrams. See doubt.go for a fault on the way to one target.
 //
 // The other way to a target is to dial it, at a hundred times the cost. If the network is only slow, clients
 // that all did that would keep it so, long after the cause had gone. So while nothing answers, a client has its user
@@ -21,7 +21,6 @@ const (
 	// blockedAfter is the least silence for which a path is given up, or a line that has worked is doubted.
 	blockedAfter = 500 * time.Millisecond
 	// A line that has worked is doubted only when leastSilent targets are silent together, which is more than may be dead in a cohort.
-	// A swamped steward would be no better off if all its callers dialled it.
 	leastSilent = 3
 	// straggle is how long after a call's start an answer to another is no sign that the line still works.
 	straggle = 50 * time.Millisecond
@@ -78,10 +77,10 @@ func (c *Client) beginsTrial(call *call, now time.Time) bool {
 	return true
 }
 
-// mayBeStalled reports whether a target's silence is no sign of a blocked line: it is common, it has worked lately, and no witness has been silent too.
+// mayBeStalled reports whether a target's silence is no sign of a blocked line: it is common, and no witness has been silent too.
 func (c *Client) mayBeStalled(p *path, now time.Time) bool {
 	w := c.witness
-	return p.common && p.workedLately(now) && (w == nil || !w.probed.After(c.heard) || now.Sub(w.probed) < c.longSilence())
+	return p.common && (w == nil || !w.probed.After(c.heard) || now.Sub(w.probed) < c.longSilence())
 }
 
 // needsWitness reports whether a call is a reason to probe the witness now.

@@ -91,8 +91,8 @@ func TestSilentStewardsAreDialledOnlyOnceAnotherNodeIsSilentToo(t *testing.T) {
 				}
 			}
 		}
-		blamed := client.blamesPath(client.calls[0], now)
-		if firstTrial != c.firstTrial || blamed != (c.firstTrial > 0) || probes > 1 {
+		blamed := client.blamesPath(client.calls[0])
+		if firstTrial != c.firstTrial || blamed || probes > 1 {
 			t.Errorf("%s: the first trial came after %v, and %d probes; the path is blamed: %v", name, firstTrial, probes, blamed)
 		}
 	}
