@@ -14,7 +14,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [leaps of the date](leaps.md), [failed replays](failed-replays.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [packages and invitations](packaging.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [seats by capacity](capacity.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [spare copies](spare-copies.md), [disks that fail](disk-health.md), [starting anew](starting-anew.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [its derived keys](derived-keys.md), [a peer with 20 TB](large-peer.md), [restored backups](backups.md) |
-| the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [gathering a block](gather.md), [waiting for heads](late-heads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [whole copies](whole-copies.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [versions](versions.md) |
+| the network | [finding a cohort](routes.md), [streams](transport.md), [a read in one round trip](cold-reads.md), [gathering a block](gather.md), [waiting for heads](late-heads.md), [how a write travels](write-connection.md), [uploading once](upload-once.md), [whole copies](whole-copies.md), [slow lines](slow-lines.md), [peers behind NAT](nat.md), [a path that loses UDP](lost-udp.md), [versions](versions.md) |
 | load | [at a server](load.md), [a node's line, and loss](one-line.md), [at a caller](calling-load.md), [reads against writes](reads-first.md), [many reads at once](many-reads.md), [strangers](strangers.md), [caches for hot blocks](hot-blocks.md), [where the time goes](where-the-time-goes.md), [when all are late at once](late-crowds.md), [what grew with the network](scale.md), [earlier runs on many machines](earlier-scale.md), [a steward of 100,000 peers](heartbeats.md) |
 | cost | [the baseline](baseline.md), [a read](read-cost.md), [a write](write-cost.md), [an idle peer](idle-peer.md), [what the fixes cost](cost-of-the-fixes.md), [the guards](guards.md), [earlier figures](earlier-figures.md) |
 | operators | [one verdict, and true causes](verdict.md), [showing that a copy exists](holding.md), [checking a collection](check.md), [adding an unchanged tree](stamps.md), [S3](s3.md), [the dashboard](dashboard.md), [what a volunteer gives](volunteers.md) |
@@ -33,7 +33,7 @@ These had shipped to save processor time. Each entry says what the thing had gai
 | [Our own records after TLS's handshake](write-connection.md#why-the-records-came-and-went) | `a5508b7` |
 | [Reads that dozed](read-cost.md#dozing-and-why-it-went) | `3d72761` |
 
-The entries on [load at a server](load.md), [load at a caller](calling-load.md), [calls without a connection](cold-reads.md), [finding a cohort](routes.md), [repair in a storm](storms.md), [caches](hot-blocks.md), [eviction](eviction.md) and [peers behind NAT](nat.md) name the mechanisms that they replaced.
+The entries on [load at a server](load.md), [load at a caller](calling-load.md), [calls without a connection](cold-reads.md), [finding a cohort](routes.md), [repair in a storm](storms.md), [caches](hot-blocks.md), [eviction](eviction.md) and [peers behind NAT](nat.md), [a path that loses UDP](lost-udp.md) name the mechanisms that they replaced.
 
 ## Bugs
 
@@ -106,6 +106,10 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [transport-6603](bugs/transport-6603.md): No write succeeded from a line that dropped full datagrams
+- [transport-6602](bugs/transport-6602.md): A gateway shunned TCP to a member that had lost UDP
+- [reads-6601](bugs/reads-6601.md): One live seed among over a hundred was not reached
+- [transport-6600](bugs/transport-6600.md): UDP that was lost at the stewards stopped all writes for two minutes
 - [stewards-6406](bugs/stewards-6406.md): `raise-level 8` skips its check if it races the rise to 7
 - [outside-6405](bugs/outside-6405.md): `up` never resumes once most peers' folders are gone
 - [outside-6404](bugs/outside-6404.md): `up` never resumes once its collection is frozen
