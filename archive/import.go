@@ -24,7 +24,7 @@ type ImportOptions struct {
 // For a revision that is there already, it reads those chunks back, and uploads any that are lost.
 func (a *Archive) Import(ctx context.Context, from *Stock, history []*client.Remnant, o ImportOptions) (client.Imported, error) {
 	d := &dependencies{archive: a, from: from, publishes: o.PublishIncomplete, read: new(sync.Map), secured: new(sync.Map)}
-	s := client.Source{History: history, Bytes: from.bytes, Journal: o.Journal, Lost: o.Lost, Dependencies: d, Versions: IsObjectBlock(history[0].Proof().Proposal.Name)}
+	s := client.Source{History: history, Bytes: from.bytes, Journal: o.Journal, Lost: o.Lost, Dependencies: d, Whole: from.Check, Versions: IsObjectBlock(history[0].Proof().Proposal.Name)}
 	imported, err := a.caller.Import(ctx, s, o.MoveOptions)
 	return imported, errors.Join(err, d.lacks)
 }

@@ -16,6 +16,7 @@ type sighting struct {
 	done    map[proof.Ref]proof.Revision // where each old revision is
 	last    proof.Revision               // the old revision of the newest of those copies
 	next    int                          // the place in the history after that
+	checked int                          // the place up to which the revisions after a hidden one are known to be there to be had
 	base    proof.Revision               // the newest revision, or zero
 	missing error                        // why some old revisions are not there, or not whole
 

@@ -32,7 +32,7 @@ func (c *Client) AcceptGaps(ctx context.Context) (bool, error) {
 	return err == nil, err
 }
 
-// networkLine comes before the term, so that a copy of the block in another network accepts nothing there.
+// networkLine comes before the term, so that a copy of the block in another network accepts nothing there. An import makes none.
 func (c *Client) networkLine() []byte { return fmt.Appendln(nil, c.network.config.Genesis.Network) }
 
 // doubts returns the caveat of a sweep that has run.

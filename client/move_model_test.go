@@ -59,7 +59,11 @@ type twoNetworks struct {
 }
 
 func startTwoNetworks(t *testing.T) *twoNetworks {
-	n := &twoNetworks{old: labtest.Start(t, localnet.DefaultPlan(4, 1)), next: labtest.Start(t, localnet.DefaultPlan(4, 1))}
+	return twoNetworksOf(t, labtest.Start(t, localnet.DefaultPlan(4, 1)), labtest.Start(t, localnet.DefaultPlan(4, 1)))
+}
+
+func twoNetworksOf(t *testing.T, old, next *labtest.Network) *twoNetworks {
+	n := &twoNetworks{old: old, next: next}
 	n.old.Put("first", nil)
 	n.next.Put("first", nil)
 	n.atOld, n.atNext, n.from = n.old.NewClient(), n.next.NewClient(), dialCensored(n.old, &n.hiddenFromMoves)

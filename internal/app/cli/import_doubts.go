@@ -65,7 +65,7 @@ func (f *importFlags) judge(advice string, salvage *client.Salvage, out *importO
 	add(out.erased > 0, "%d blocks lack old revisions that may have been erased in the new network, so this is their last source; if you want them back, give --restore-erased", out.erased)
 	add(out.outOfOrder > 0, "%d blocks lack old revisions beneath later ones that are in the new network, so this is their last source; "+
 		"export keeps them, and so does an import into another collection", out.outOfOrder)
-	add(out.stopped > 0, "%d blocks have a revision that cannot be had, so their later ones are not written; "+
+	add(out.stopped > 0, "%d blocks have a revision that cannot be had, so their later ones are not written, nor any that may have been hidden since; "+
 		"if it is gone for good, give --publish-incomplete to go on without it", out.stopped)
 	add(out.incomplete > 0 && !f.PublishIncomplete, "%d folders or objects have revisions that lack chunks, and neither those nor the later ones are written; "+
 		"if the chunks are gone for good, give --publish-incomplete to save the rest", out.incomplete)
