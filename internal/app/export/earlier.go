@@ -39,18 +39,20 @@ func (e *Export) addEarlier(earlier index) error {
 		return err
 	}
 	entries, lost := make(map[string]entry), make(map[string]string) // by file; lost has the names
+	// A network can lose a revision and not know it, as one that is restored from a backup does. So its word excuses only those of which the folder never had the bytes.
+	owed := make(map[string]bool)
 	for _, l := range slices.Concat(earlier.Lost, e.Lost) {
-		lost[l.File] = l.Name
+		lost[l.File], owed[l.File] = l.Name, e.has(l.File+".bytes")
 	}
 	for _, b := range earlier.Blocks {
 		for _, en := range b.Revisions {
-			entries[en.File], lost[en.File] = en, b.Name
+			entries[en.File], lost[en.File], owed[en.File] = en, b.Name, en.HasBytes && !en.Unsaved
 		}
 	}
 	proven := make(map[string]bool)
 	for _, r := range slices.Concat(e.Blocks...) {
 		stem := stemOf(r.Ref())
-		proven[stem] = true
+		proven[stem], r.Unsaved = true, r.Unsaved && !owed[stem]
 		e.preferKept(verifier, r, entry{File: stem, Anchored: entries[stem].Anchored})
 	}
 	var more []*client.Remnant
@@ -59,7 +61,8 @@ func (e *Export) addEarlier(earlier index) error {
 		if !ok || proven[stem] {
 			continue
 		} else if r, err := e.load(verifier, entry{File: stem, Anchored: entries[stem].Anchored}); err == nil {
-			r.Unsaved = entries[stem].Unsaved || e.isSureOf(r.Ref().Block)
+			hadBytes := owed[stem] || r.Proof().Proposal.Size == 0 || e.has(stem+".bytes")
+			r.Unsaved = entries[stem].Unsaved || e.isSureOf(r.Ref().Block) && !hadBytes
 			more, proven[stem] = append(more, r), true
 		} else if _, named := lost[stem]; !named && err != errForeign {
 			lost[stem] = ""
@@ -68,7 +71,7 @@ func (e *Export) addEarlier(earlier index) error {
 	e.unlisted = more
 	e.Add(more)
 	maps.DeleteFunc(lost, func(stem, _ string) bool { return proven[stem] || entries[stem].Unsaved })
-	e.setLost(lost)
+	e.setLost(lost, owed)
 	return nil
 }
 
@@ -105,7 +108,7 @@ func (e *Export) isSureOf(block proof.BlockID) bool {
 }
 
 // setLost leaves out the revisions that have been pruned, or were never saved.
-func (e *Export) setLost(names map[string]string) {
+func (e *Export) setLost(names map[string]string, owed map[string]bool) {
 	keptFrom := make(map[proof.BlockID]proof.Revision)
 	for _, r := range slices.Concat(e.Blocks...) {
 		if from := r.Proof().Proposal.KeepFrom; from.After(keptFrom[r.Ref().Block]) {
@@ -114,7 +117,7 @@ func (e *Export) setLost(names map[string]string) {
 	}
 	e.Lost = nil
 	for _, stem := range slices.Sorted(maps.Keys(names)) {
-		if block, revision, ok := parseStem(stem); ok && !e.isSureOf(block) && !keptFrom[block].After(revision) {
+		if block, revision, ok := parseStem(stem); ok && (owed[stem] || !e.isSureOf(block)) && !keptFrom[block].After(revision) {
 			e.Lost = append(e.Lost, Loss{strings.ToValidUTF8(names[stem], "?"), stem})
 		}
 	}
