@@ -93,3 +93,23 @@ The price is paid by a standby that is fed from a new folder each time, with no 
 
 An order in force rests on there being no stranger's write beneath it, so an import that may give one reads the log as final. Below level 8 it cannot, and any revision without a condition makes the block count as shared. Its own writes have conditions, and so finish what is under way.
 An import that finds nothing to do needs no `Confirm`: it succeeds in the same way whether a late write has landed or not. An export seals nothing, since anybody may make one, and a write that lands later was not saved when it began.
+
+## An import looks ahead
+
+An import wrote each revision as it came. Since it may stop after any one, it [showed what a later order hid](bugs/archive-6900.md), and [left in force what a later cancel ended](bugs/archive-6901.md). It now works out first which orders stand at the end of the history.
+
+| option | verdict |
+|---|---|
+| Leave out all hidden revisions | A backup must outlast a thief's order, and a cancel must work after a move. |
+| Leave out the orders that were cancelled | An object would then show versions in a combination that it never had. They are copied as void. |
+| Always put the order on the first revision that it keeps | It shortens the time for which a pruned revision shows, and has the same fault. It is done only for an order that is passed over, when that promise has been given up. |
+| **Fetch all up to the order before the first hidden revision is written** | Chosen. `move` fetches those revisions and their chunks twice. |
+| Cover the block with a void tombstone when the import stops | Not built. It needs a write after the interruption, does nothing for a kill, and gives an object a state that it never had. |
+
+A block's newest revision cannot be hidden, so [a window is left](bugs/archive-6906.md).
+
+## Fitting the quota
+
+What waits under an order does not count against a quota, but its copy does until the order has followed it. So [a collection did not fit its own quota](bugs/archive-6905.md).
+To refuse beforehand would have been clear, and would have left the owner stuck. To pass each order on to its chunks in every import costs a listing for each such block, and several large blocks at once would still fill the quota with their halves.
+So only an import that does not fit as a whole takes those blocks first, and one at a time. It does not weigh blocks in order to run the small ones together.

@@ -121,13 +121,19 @@ func (f *importFlags) importAll(ctx context.Context, g *globals, c *client.Clien
 	progress.Total.Store(bytesIn(slices.Concat(e.Blocks...)))
 	a, stock := archive.New(c, g.timeout()), archive.NewStock(e.Blocks, fetch)
 	stock.Progress = progress
+	tight := newSqueeze(ctx, c, a, slices.Concat(e.Blocks...))
 	var mu sync.Mutex
 	out := &importOutcome{heldBack: make(map[string]bool)}
 	importOne := func(ctx context.Context, history []*client.Remnant) error {
 		name := nameOf(history)
-		imported, failure := a.Import(ctx, stock, history, archive.ImportOptions{
-			MoveOptions: o, Journal: e.OwnCopies(journal.Earlier(name)), Lost: e.LostOf(history[0].Ref().Block),
+		imported, failure := tight.fit(ctx, history, func() (client.Imported, error) {
+			return a.Import(ctx, stock, history, archive.ImportOptions{
+				MoveOptions: o, Journal: e.OwnCopies(journal.Earlier(name)), Lost: e.LostOf(history[0].Ref().Block),
+			})
 		})
+		if imported.Exposed {
+			warn("%.80q shows a revision that had been pruned or deleted, since that order is not written yet; finish this, or give the order yourself", name)
+		}
 		if err := cmp.Or(journal.Add(name, imported.Copies), ctx.Err()); err != nil {
 			return err
 		}
@@ -148,6 +154,10 @@ func (f *importFlags) importAll(ctx context.Context, g *globals, c *client.Clien
 	}
 	if err == nil && f.listHasGap(e.Salvage) {
 		err = out.markListGap(ctx, a)
+	}
+	alone, rest := tight.split(rest, journal)
+	for i := 0; i < len(alone) && err == nil; i++ {
+		err = importOne(ctx, alone[i])
 	}
 	if err == nil {
 		err = export.Each(ctx, rest, importOne)

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"lanternpost.org/lanternpost/internal/base/slow"
+)
+
+// What is deleted weighs more than the quota has left, and has to be hidden before the rest comes.
+func TestAnImportFitsAQuotaInWhichOnlyWhatIsKeptHasRoom(t *testing.T) {
+	slow.Test(t)
+	n, exported := startNetwork(t, "4"), t.TempDir()
+	for _, name := range []string{"gone", "kept"} {
+		dir := t.TempDir()
+		check(t, os.WriteFile(dir+"/film", noise(20_000_000), 0o644))
+		n.does("add", dir, name)
+	}
+	n.does("delete", "gone")
+	n.does("export", exported)
+	t.Run("into another network", func(t *testing.T) { importIntoSmallQuota(t, n, exported) })
+}
+
+func importIntoSmallQuota(t *testing.T, n *network, exported string) {
+	next := startNetwork(t, "4")
+	other := &network{t, new(*next.Manifest)}
+	other.Home = t.TempDir()
+	key, err := os.ReadFile(n.Home + "/identity.key")
+	check(t, err)
+	check(t, os.WriteFile(other.Home+"/identity.key", key, 0o600))
+	other.does("register", next.does("invite", "collection", "--quota", "30MB"), "--genesis", next.Genesis, "--retention", "1h")
+	args := []string{"import", exported, "--json"}
+	other.does(args...)
+	other.does("check", "kept")
+	if again := other.does(args...); !strings.Contains(again, `"revisions_written":0`) {
+		t.Errorf("a second import gives %s", again)
+	}
+	eventually(t, "only what is kept counts", func() bool { return other.used() < 25_000_000 })
+}
