@@ -34,7 +34,8 @@ func TestAnImportSucceedsOnlyIfTheOldPeersCanGo(t *testing.T) {
 		"a second restore":            emigrant.restoresWhatWasErased,
 		"a run after a prune":         emigrant.prunesAndRunsAgain,
 		"a replaced folder":           emigrant.replacesItsOwnWork,
-		"a revision without a chunk":  emigrant.lacksAChunk,
+		"a revision without a chunk":  func(e emigrant) { e.lacksAChunk(false) },
+		"a prune without a chunk":     func(e emigrant) { e.lacksAChunk(true) },
 		"a copy of a manifest":        emigrant.hasRenamedAFolder,
 		"a listing that passes chunk": emigrant.exportsBesideAWriter,
 	} {
@@ -181,17 +182,24 @@ func (e emigrant) replacesItsOwnWork() {
 	e.fails(client.ErrAbsent)(e.Get(ctx, "notes", client.GetOptions{}))
 }
 
-// The newest revision would hide the last whole one. Once it has been published all the same, a later run completes it.
-func (e emigrant) lacksAChunk() {
+// The newest revision would hide the last whole one, which is shown unless it has been pruned. Once the newest has been published all the same, a later run completes it.
+func (e emigrant) lacksAChunk(pruned bool) {
 	whole, torn := e.tree("a"), e.tree("a", "c")
 	e.old.add(whole, "maps")
-	e.does(e.old.Prune(e.Context(), "maps", e.old.add(torn, "maps")))
+	newest, waiting := e.old.add(torn, "maps"), 1
+	if pruned {
+		e.does(e.old.Prune(e.Context(), "maps", newest))
+		waiting = 3
+	}
 	lost := e.aChunk()
 	e.fails(client.ErrIncomplete)(e.run(plainly, lost))
-	e.sweep()
-	e.has("maps", proof.Revision{}, whole)
+	if e.sweep(); pruned {
+		e.fails(client.ErrAbsent)(e.Get(e.Context(), "maps", client.GetOptions{}))
+	} else {
+		e.has("maps", proof.Revision{}, whole)
+	}
 
-	if total, err := e.run(archive.ImportOptions{MoveOptions: client.MoveOptions{PublishIncomplete: true}}, lost); total.Written != 2 || !errors.Is(err, client.ErrIncomplete) {
+	if total, err := e.run(archive.ImportOptions{MoveOptions: client.MoveOptions{PublishIncomplete: true}}, lost); total.Written != waiting || !errors.Is(err, client.ErrIncomplete) {
 		e.Errorf("to publish it gives %+v, %v", total, err)
 	}
 	e.fails(client.ErrIncomplete)(e.run(plainly, lost))
