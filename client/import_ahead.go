@@ -106,6 +106,7 @@ func (m *importer) stopsBefore(ctx context.Context, i int) bool {
 			m.miss(r, fmt.Errorf("%w; those from %v on are held back, since they would not be hidden again", m.lackOf(ctx, m.checked+1), m.History[i].Revision()))
 			return true
 		}
+		hider = max(hider, m.hiderOf(m.checked+1)) // or the import would stop there, short of the first order
 	}
 	return false
 }

@@ -37,6 +37,10 @@ func TestAnImportShowsNothingThatALaterOrderHides(t *testing.T) {
 		"pruned":              {func(r *removal) { prune(r, r.write(r.atOld, "lost")) }, nil},
 		"deleted":             {func(r *removal) { r.writeOld("lost", tombstone) }, []string{"secret", tombstone}},
 		"pruned, and written": {func(r *removal) { prune(r, r.write(r.atOld, "lost")); r.writeOld("third") }, []string{"third"}},
+		"pruned twice": {func(r *removal) {
+			r.amend(proof.Change{ID: proof.WriteID{2}, HideBelow: r.write(r.atOld, "second")}, "second")
+			prune(r, r.write(r.atOld, "lost"))
+		}, nil},
 		"written, and pruned": {func(r *removal) { keep := r.write(r.atOld, "kept"); r.writeOld("lost"); prune(r, keep) }, []string{"kept"}},
 	} {
 		t.Run(name, func(t *testing.T) {
