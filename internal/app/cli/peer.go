@@ -8,11 +8,9 @@ import (
 	"net/http"
 	"os"
 	"sync/atomic"
-	"time"
 
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/dashboard"
-	"lanternpost.org/lanternpost/internal/base/durable"
 	"lanternpost.org/lanternpost/internal/base/system"
 	"lanternpost.org/lanternpost/internal/peer"
 	"lanternpost.org/lanternpost/internal/storage/home"
@@ -116,13 +114,21 @@ func (f *peerFlags) serve(ctx context.Context, g *globals, invitation string) (e
 	// Before the home is locked, for from then on the signal may come.
 	leave := make(chan os.Signal, 1)
 	system.Leave.Notify(leave)
+	defer outlastLeave(ctx, g)
 	return f.run(ctx, g, f.reach, func(n node) (err error) {
+		// Docker starts a container again even after a success, and nobody is there when a leave ends.
+		if _, err := os.Stat(home.LeftPath(n.dir)); err == nil {
+			n.log.Warn("this peer has left, and stays stopped; to join again, delete the file", "file", home.LeftPath(n.dir))
+			return nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 		if kept := home.Invitation(n.dir); invitation == "" {
 			invitation = kept // the peer may have been stopped before it was admitted
 		} else if invitation != kept {
 			_ = home.SetInvitation(n.dir, invitation) // a peer on a full disk must start all the same
 		}
-		if err := errors.Join(removeIfThere(home.LeftPath(n.dir)), removeIfThere(home.UnaccountedPath(n.dir))); err != nil {
+		if err := removeIfThere(home.UnaccountedPath(n.dir)); err != nil {
 			return err
 		}
 		if _, err := os.Stat(home.LeavingPath(n.dir)); err == nil {
@@ -182,13 +188,6 @@ func (g *globals) defaultToPeersHome() (err error) {
 	return err
 }
 
-func goOnLeaving(leave chan<- os.Signal) {
-	select {
-	case leave <- nil:
-	default:
-	}
-}
-
 // runPeer runs p until it ends or, once it is told to leave, until it has handed its data over.
 func runPeer(ctx context.Context, p *peer.Peer, dir string, leave chan os.Signal) error {
 	home.ReserveLeft(dir)
@@ -199,10 +198,8 @@ func runPeer(ctx context.Context, p *peer.Peer, dir string, leave chan os.Signal
 		ended <- p.Run(running)
 		stop()
 	}()
-	select {
-	case err := <-ended:
-		return err
-	case <-leave:
+	if !awaitLeave(running, dir, leave) {
+		return <-ended
 	}
 	err := p.Leave(running)
 	switch {
@@ -223,83 +220,4 @@ func runPeer(ctx context.Context, p *peer.Peer, dir string, leave chan os.Signal
 		err = errors.Join(err, runErr)
 	}
 	return err
-}
-
-// showLeftFor is many times the pause between two looks by a waiting "leave".
-const showLeftFor = 5 * time.Second
-
-// noteLeft tells "leave" that the peer has handed its data over. If the disk takes no note, only one that is waiting finds out.
-func noteLeft(ctx context.Context, dir string) error {
-	err := home.NoteLeft(dir)
-	if err == nil {
-		return removeIfThere(home.LeavingPath(dir))
-	}
-	return showEnding(ctx, dir, home.Left, err)
-}
-
-// noteUnaccounted is [noteLeft] for a peer whose disks may hold more than it has handed over.
-func noteUnaccounted(ctx context.Context, dir string, doubts []byte) error {
-	if err := durable.WriteFile(home.UnaccountedPath(dir), doubts, 0o644); err != nil {
-		return showEnding(ctx, dir, home.Unaccounted, err)
-	}
-	return nil
-}
-
-// showEnding stands in for a note that the disk has refused.
-func showEnding(ctx context.Context, dir string, e home.Ending, refusal error) error {
-	stop, err := home.ShowEnding(dir, e)
-	if err != nil {
-		return errors.Join(refusal, err)
-	}
-	defer stop()
-	warn("the leave has ended, and the disk cannot note that: %v", refusal)
-	_ = pause(ctx, showLeftFor)
-	return nil
-}
-
-func removeIfThere(path string) error {
-	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil // a read-only disk refuses even to remove what is not there
-	}
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-// The leave command and the peer talk through the home, so only the peer's
-// owner can make it leave: one signals whoever holds the lock, and
-// the other writes home.LeftPath or home.UnaccountedPath before it ends.
-type leaveCommand struct{}
-
-func (*leaveCommand) Run(ctx context.Context, g *globals) error {
-	if err := g.defaultToPeersHome(); err != nil {
-		return err
-	} else if _, err := os.Stat(home.StorePath(g.Home)); err != nil {
-		return badInput("%w; name a peer's folder with --home", err)
-	}
-	if pid := home.Holder(g.Home); pid != 0 {
-		if err := system.Leave.Send(pid); err != nil {
-			return fmt.Errorf("signal the peer, process %d: %w", pid, err)
-		}
-		warn("waiting while the peer hands its data over; it carries on if you stop waiting, and after a restart")
-	}
-	shown := home.NotShown
-	for home.Holder(g.Home) != 0 {
-		shown = max(shown, home.ShownEnding(g.Home))
-		if pause(ctx, pollInterval) != nil {
-			return errors.New("interrupted: the peer goes on leaving; keep its store until this command has succeeded")
-		}
-	}
-	if why, err := os.ReadFile(home.UnaccountedPath(g.Home)); err == nil {
-		return fmt.Errorf("%s. It has stopped; do not wipe its disks", why)
-	} else if shown == home.Unaccounted {
-		return fmt.Errorf("%w; its home takes no note, so the reason is only in the peer's last line of output. It has stopped; do not wipe its disks", peer.ErrUnaccounted)
-	}
-	if _, err := os.Stat(home.LeftPath(g.Home)); err != nil && shown != home.Left {
-		return errors.New(`the peer is not running, and has not handed its data over; start it with "lanternpost peer" and try again`)
-	}
-	return g.print(map[string]bool{"left": true}, "the peer has handed its data over and stopped; %s may be deleted\n"+
-		"keep %s if you have registered a collection or been granted one with this home, for it is the only key that can write there",
-		home.StorePath(g.Home), home.IdentityPath(g.Home))
 }

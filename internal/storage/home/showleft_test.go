@@ -12,7 +12,8 @@ import (
 func TestAPeerShowsThatItHasLeftOnlyWhileItHoldsItsHome(t *testing.T) {
 	const dirEnv = "HOME_TEST_LOOK_AT"
 	if dir := os.Getenv(dirEnv); dir != "" {
-		fmt.Println(ShownEnding(dir) == Left)
+		request, err := AskToLeave(dir)
+		fmt.Println(err == nil && request.Ending() == Left)
 		return
 	}
 	dir := t.TempDir()
