@@ -74,6 +74,15 @@ func (n *Network) diagnose(ctx context.Context, block *proof.BlockID) (explain f
 	}
 }
 
+// StewardsFault returns an [ErrStewards] if it finds that they are not working, and otherwise nil. An answer that is
+// merely unconfirmed comes with no cause, and this tells whether the stewards are it. Calls at about the same time share one probe.
+func (n *Network) StewardsFault(ctx context.Context) error {
+	if cause := n.probe(nil).wait(ctx); errors.Is(cause, ErrStewards) {
+		return cause
+	}
+	return nil
+}
+
 // stewardsDown returns a function that starts a probe when it is first called, and reports whether that has blamed the stewards yet.
 func (n *Network) stewardsDown(block *proof.BlockID) func() bool {
 	var p *probe

@@ -65,6 +65,8 @@ func TestWithTheDefaults(t *testing.T) {
 		"a listing's links download in a browser":    testListingDownloads,
 		"a whole revision has a length":              testWholeHasALength,
 		"pages name no volunteer":                    testPagesNameNoVolunteer,
+		"pages fit a phone":                          testPagesFitAPhone,
+		"a mistyped collection is not an empty one":  testUnregisteredCollection,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, n) })
 	}

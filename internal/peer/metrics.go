@@ -82,6 +82,7 @@ type Usage struct {
 	SentBytes, ReceivedBytes uint64 // since it started
 	MaxBytesPerSecond        int64
 	Seats, OpenSeats         int
+	Full                     bool // its disk has no room, or takes no writes
 	Revisions                int64
 	Backlog                  wire.Backlog
 }
@@ -92,6 +93,7 @@ func (p *Peer) Usage() Usage {
 	u := Usage{
 		ID: p.ID(), DiskBytes: stored.Bytes, MaxDiskBytes: p.config.MaxDiskBytes, MaxBytesPerSecond: p.config.MaxBytesPerSecond,
 		Seats: len(p.member.Routes()), OpenSeats: p.openSeats(), Revisions: stored.Revisions, Backlog: p.repairer.Backlog(),
+		Full: p.store.Full(),
 	}
 	for class := range wire.Classes {
 		u.SentBytes, u.ReceivedBytes = u.SentBytes+traffic.Out[class], u.ReceivedBytes+traffic.In[class]

@@ -30,7 +30,9 @@ export const signatures = (proven: Proven) =>
   tick(`${proven.granted ? "A writer appointed by the collection’s owner" : "The collection’s owner"} signed revision ${formatRevision(proven.revision)}, and so did ${genesis.threshold} of the ${genesis.cohortSize} peers that the network chose to keep it.`);
 
 /** pruning says what an order to prune has done. */
-export const pruning = ({ keepFrom }: Proven) => !!keepFrom && `This revision only prunes those before ${formatRevision(keepFrom)}, and changes nothing else.`;
+export const pruning = ({ keepFrom, parent }: Proven) =>
+  // A bound that is above the parent is no revision itself.
+  !!keepFrom && `This revision only prunes ${below(parent, keepFrom) ? "all earlier ones" : `those before ${formatRevision(keepFrom)}`}, and changes nothing else.`;
 
 /** citedNotice says that an address names one revision and, once the gateway has answered, whether there is a newer one. */
 function citedNotice({ proven, floor }: Edition, place: Place, gateway: Gateway): HTMLElement {

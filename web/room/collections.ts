@@ -93,7 +93,7 @@ export async function showCollection(page: Page, collection: string) {
   catalogue.draw();
   page.show(collectionTitle(collection), {
     lead: [soft(h("code", {}, collection)), ...listDoubts(said, "some folders may be missing from this list")],
-    body: [titles.size ? catalogue.element : h("p.blank", {}, "The gateway lists no folders in this collection.")],
+    body: [titles.size ? catalogue.element : h("p.blank", {}, "The gateway lists no folders in this collection. A mistyped id ends like this too.")],
     aside: [
       section("What this browser checked", h("ul.ticks", {}, tick("Each folder that is shown without a warning has a valid proof, and its title and size are those that were saved."))),
       hearsay("That this list is complete is the gateway’s word, except that it cannot hide a folder that this browser has seen before."),

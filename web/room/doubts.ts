@@ -6,7 +6,7 @@ import type { Hearsay, ProvenEdition } from "./gateway.ts";
 import { linkTo, pinned } from "./place.ts";
 
 const caution = (headline: string, text: string) => h("p.caution", {}, h("b", {}, headline + " "), text);
-const gapNotice = (what: string) => caution("There is a gap.", `The gateway reports that the network has lost some of its records, so ${what}.`);
+const gapNotice = (what: string) => caution("There is a gap.", `The gateway reports that the network has lost some of its records, so ${what}. If they do not come back, this stays until the owner saves it again, or accepts the gap for a list.`);
 
 const undated = (advice: string) => caution("The proof is not yet dated.", `Its signatures are right, but it has no stamp to show that they were made while the signers held office. ${advice}`);
 const unanchored = (more = "") => caution("The proof is unanchored.", `Its signatures are right, but nothing shows that they were made while the signers held office. The writer and former keepers could have made it up since. ${more}`);

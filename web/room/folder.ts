@@ -119,7 +119,7 @@ export async function showHistory(page: Page, place: Place & { name: string }) {
     if (v.below(newest!.revision, proven.revision)) throw new Lie("The gateway is showing the past", "It put an older revision at the head of this list.");
     const number = `Revision ${v.formatRevision(proven.revision)}`;
     const when = [savedOn(proven), proven.verdict !== "anchored" && `its proof is ${proven.verdict}`, proof === proofs[0] && "the newest that the gateway lists"].filter(Boolean).join(" · ");
-    if (proven.deleted) return fill(item, h("h2", {}, number), p(pruning(proven) || "It was withdrawn."), soft(when));
+    if (proven.deleted) return fill(item, h("h2", {}, number), p(proven.keepFrom ? `It had been withdrawn by then. ${pruning(proven)}` : "It was withdrawn."), soft(when));
     const heading = h("h2", {}, link(linkTo(pinned(proven, place.path)), number));
     fill(item, heading, proven.keepFrom && p(pruning(proven)), soft(when));
     // One revision whose contents are lost must not hide the others.

@@ -20,7 +20,8 @@ export class Withdrawn extends Problem {}
 
 /** NoAnswer is the gateway's word that it has nothing to give, with the marks that it has put on that. */
 export class NoAnswer extends Problem {
-  constructor(headline: string, message: string, readonly hearsay: Hearsay) {
+  /** `namesRevision` says that the gateway has a proof, which it cannot confirm to be the newest. */
+  constructor(headline: string, message: string, readonly hearsay: Hearsay, readonly namesRevision = false) {
     super(headline, message);
   }
 }
@@ -131,7 +132,7 @@ export class Gateway {
       throw new Problem("The gateway does not answer", `Something in front of ${gatewayURL()}, such as a proxy, has answered in its place with the status ${reply.status}.`);
     }
     const atLeast = headers ? " that is as new as the one this browser has seen" : "";
-    throw new NoAnswer("This cannot be had just now", `The gateway could not ${reply.status === 503 ? `get an answer from the network${atLeast}` : "serve this"}. It says: “${new TextDecoder().decode(bytes).slice(0, 300).trim()}”`, hearsay);
+    throw new NoAnswer("This cannot be had just now", `The gateway could not ${reply.status === 503 ? `get an answer from the network${atLeast}` : "serve this"}. It says: “${new TextDecoder().decode(bytes).slice(0, 300).trim()}”`, hearsay, reply.headers.has("Lanternpost-Revision"));
   }
 
   /** A browser would tidy away a name of "." or "..", so the slash before it is escaped, which the gateway reads all the same. */
@@ -198,7 +199,12 @@ export class Gateway {
   async prove(name: string, revision?: v.Revision): Promise<ProvenEdition> {
     const floor = floorOf(this.collection, name);
     const query = revision ? `?revision=${v.formatRevision(revision)}&proof` : "?proof";
-    let { found, bytes: proof, hearsay } = await this.get(this.block(name) + query, v.maxProofBytes, revision ? undefined : floor);
+    let refusal: NoAnswer | undefined; // which is how a tombstone comes that is not confirmed
+    let { found, bytes: proof, hearsay } = await this.get(this.block(name) + query, v.maxProofBytes, revision ? undefined : floor).catch((error) => {
+      if (revision || !(error instanceof NoAnswer && error.namesRevision)) throw error;
+      refusal = error;
+      return { found: false, bytes: v.concat(), hearsay: error.hearsay };
+    });
     let proven = found ? await this.verify(name, proof) : undefined;
     if (!found && !revision) {
       // Only the log has the proof of a tombstone. By now the name may have been written again, and then that is what to open.
@@ -207,6 +213,7 @@ export class Gateway {
     }
 
     if (!proven) {
+      if (refusal) throw refusal;
       const hasOthers = revision && (await this.history(name).then((log) => !!log.newest, () => true));
       throw hasOthers ? new NotFound(`revision ${v.formatRevision(revision)} of “${legible(name)}”, which its owner may have dropped`, hearsay) : noSuchName(name, hearsay);
     }

@@ -1015,11 +1015,30 @@ test("a deletion is not dated by the prune that followed it", async (t) => {
   await r.sees(`deleted before revision ${order}`);
 });
 
+test("a folder's history says that it was withdrawn, though the delete itself has been pruned, and names no revision that never was", async (t) => {
+  const r = await reader(t);
+  library.write("leaflets/one.txt", "Withdrawn in haste.");
+  const added = library.run("add", "leaflets", "leaflets").revision;
+  library.run("delete", "leaflets");
+  library.run("gc");
+  await r.go(`#/${library.collection}/leaflets/one.txt?revision=${added}`);
+  await r.sees("Withdrawn in haste.", "It was withdrawn in");
+  for (let tries = 0; library.run("log", "leaflets").length > 1; tries++) {
+    assert(tries < 60, "it was never erased");
+    await r.page.waitForTimeout(2000);
+    await library.start("gc").catch(() => {});
+  }
+  await r.go(`#/${library.collection}/leaflets?history`);
+  await r.sees("It had been withdrawn by then.", "only prunes all earlier ones");
+});
+
 test("while the stewards are away, a listing leads to the newest proven revision, and the room shows it with its caveat", async (t) => {
   const stewards = library.nodes.filter((node) => node.role === "steward");
   const r = await reader(t);
   await r.go(toAda);
   await r.sees("My dear Ada");
+  library.run("add", "minutes", "recalled");
+  library.run("delete", "recalled");
   for (const { pid } of stewards) process.kill(pid, "SIGSTOP");
   t.after(async () => {
     for (const { pid } of stewards) process.kill(pid, "SIGCONT");
@@ -1029,11 +1048,15 @@ test("while the stewards are away, a listing leads to the newest proven revision
     assert(tries < 60, "the listing was never refused");
     await r.page.waitForTimeout(1000);
   }
+  await r.sees("the stewards are not working");
   await r.follow(`the newest proven revision, ${library.second}`);
+  assert.match(await r.page.innerText("tr"), /not confirmed to be the newest/);
   await r.follow("1911 to Ada.txt");
   await r.sees("My dear Ada");
   await r.go(toAda);
   await r.sees("My dear Ada", "There may be a newer revision.");
+  await r.go(`#/${library.collection}/recalled`);
+  await r.sees("This was withdrawn", "There may be a newer revision.");
 });
 
 // This comes last, since it leaves the network two peers short.

@@ -131,6 +131,8 @@ export interface Proven {
   name: string;
   block: Bytes;
   revision: Revision;
+  /** The newest revision that its writer knew of. */
+  parent: Revision;
   proposalHash: Bytes;
   size: number;
   content: Bytes;
@@ -196,7 +198,7 @@ export function verifyProof(g: Genesis, file: Bytes, now: bigint): Proven {
   const outruns = anchors.some((a) => a.bridge.siblings.length > 0 && a.epoch.council === g.councils.length - 1);
   return {
     verdict, unchecked: soundIfBridged && (verdict === "unanchored" || outruns),
-    collection: bid.collection, name, block, revision: bid.revision, proposalHash,
+    collection: bid.collection, name, block, revision: bid.revision, parent: change.parent, proposalHash,
     size: change.size, content: change.content, deleted: change.deleted, granted: right !== mayGrant,
     keepFrom: isNone(change.keepFrom) ? prunedBelow : change.keepFrom,
     altered: hasFalseBridge(g, anchor) || (!!stamp && (hasFalseBridge(g, stamp.anchor) || bridgesPart(anchor, stamp.anchor))),

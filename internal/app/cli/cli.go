@@ -237,7 +237,7 @@ var exitCodes = []struct {
 	{exitWaiting, []error{errOrdersWait}},
 	{exitConflict, []error{client.ErrConflict}},
 	{exitUsage, []error{client.ErrBadInput, client.ErrForbidden}},
-	{exitRefused, []error{client.ErrRefused}},
+	{exitRefused, []error{client.ErrRefused, floors.ErrLocked}},
 	{exitAbsent, []error{client.ErrAbsent}},
 	{exitUsage, []error{proof.ErrGenesis, home.ErrDamaged, home.ErrNoGenesis, home.ErrOtherNetwork, floors.ErrDamaged}},
 	{exitInvalid, []error{proof.ErrInvalid, proof.ErrContent, archive.ErrMismatch}},

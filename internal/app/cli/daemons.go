@@ -269,8 +269,8 @@ func (cmd *gatewayCommand) serveGateway(ctx context.Context, l net.Listener, c, 
 	return server.Serve(ctx, l, gateway.New(gateway.Config{
 		Client:  func(collection proof.Key) (*client.Client, error) { return visit(c, dir, collection) },
 		Pages:   pages,
-		Genesis: c.Network().Reseed,
-		Token:   token, Timeout: timeout, CacheBytes: cmd.cacheBytes() / 4 * 3, Metrics: metrics, Log: log,
+		Genesis: c.Network().Reseed, StewardsFault: c.Network().StewardsFault,
+		Token: token, Timeout: timeout, CacheBytes: cmd.cacheBytes() / 4 * 3, Metrics: metrics, Log: log,
 	}))
 }
 

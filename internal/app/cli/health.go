@@ -54,6 +54,9 @@ func (*statusCommand) Run(ctx context.Context, g *globals) error {
 		for _, reason := range s.Reasons {
 			state += "\n\t" + reason
 		}
+		if gaps := s.LastingGaps(); gaps != "" {
+			state += "\ngaps\t" + gaps
+		}
 		for _, id := range s.Without {
 			state += fmt.Sprintf("\nstewards\tstarted with --without %v", id)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"lanternpost.org/lanternpost/archive"
 	"lanternpost.org/lanternpost/client"
+	"lanternpost.org/lanternpost/internal/protocol/client/survey"
 	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -36,6 +37,7 @@ type seat struct {
 
 type revision struct {
 	*client.Block
+	Effect  string
 	Writer  proof.Key
 	Signers []signer
 }
@@ -56,6 +58,8 @@ func (d *dashboard) block(w http.ResponseWriter, r *http.Request) {
 		status, page.Verdict = http.StatusNotFound, verdict{unknown, "There is no such block", "Its cohort confirms that no block has this name. A file in a folder is not a block of its own, so for one of those look up the folder's name."}
 	case errors.Is(err, client.ErrBadInput):
 		status, page.Verdict = http.StatusBadRequest, verdict{unknown, "That names no block", err.Error()}
+	case errors.Is(err, floors.ErrLocked):
+		status, page.Verdict = http.StatusServiceUnavailable, verdict{bad, "Could not find out", errOwnFault.Error()}
 	case isOwnFault(err):
 		status, page.Verdict = http.StatusInternalServerError, verdict{bad, "Could not find out", errOwnFault.Error()}
 	case err != nil:
@@ -97,11 +101,19 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 	}
 	page.Verdict = diagnose(page.Where, d.genesis.Threshold)
 	if page.Where.Deleted {
-		page.Verdict.Headline = "This block is deleted. The revision that says so: " + strings.ToLower(page.Verdict.Headline)
+		page.Verdict.Headline = "This block is deleted. Its newest revision: " + strings.ToLower(page.Verdict.Headline)
 	}
 	if _, err := archive.ParseManifest(page.Where.Data); err == nil {
 		page.Verdict = ofManifest(page.Verdict)
 		page.Reasons = []string{`Its files are in other blocks, which this page does not check. "lanternpost where" checks them all.`}
+	}
+	if page.Where.Gap {
+		page.Reasons = append(page.Reasons, survey.GapCure)
+	}
+	if page.Where.Unconfirmed {
+		if fault := c.Network().StewardsFault(ctx); fault != nil {
+			page.Reasons = append(page.Reasons, fmt.Sprintf("The cause is that %v.", fault))
+		}
 	}
 
 	var log []*client.Block
@@ -110,7 +122,7 @@ func (d *dashboard) lookUp(ctx context.Context, page *blockPage) (err error) {
 	}
 	page.MoreRevisions = max(len(log)-maxRevisions, 0)
 	for _, b := range log[:len(log)-page.MoreRevisions] {
-		r := revision{Block: b, Writer: b.Proof.Proposal.Writer()}
+		r := revision{Block: b, Effect: effectOf(b, log), Writer: b.Proof.Proposal.Writer()}
 		for i, m := range b.Proof.Charter.Members {
 			if b.Proof.Votes.Has(i) {
 				r.Signers = append(r.Signers, signer{m.ID, slices.Contains(page.Where.Cohort, m.ID)})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost.org/lanternpost/client"
@@ -59,6 +60,14 @@ func (d *dashboard) describe(seen snapshot) *overview {
 	}
 	judged := d.judge(seen)
 	page.Verdict, page.Reasons = headlines[judged.State], judged.Reasons
+	if seen.status != nil && seen.status.LastingGaps() != "" {
+		if page.Reasons = append(slices.Clone(page.Reasons), seen.status.LastingGaps()); judged.State == client.OK {
+			page.Verdict = verdict{mending, "The network works, but may refuse readers", page.Verdict.More}
+		}
+	}
+	if own, troubled := ownTrouble(page.Own, seen.status); troubled {
+		page.putFirst(own)
+	}
 	if seen.status == nil {
 		return page
 	}
@@ -75,6 +84,34 @@ func (d *dashboard) describe(seen snapshot) *overview {
 	page.Peers = page.Peers[:min(len(page.Peers), maxPeers)]
 	page.SilentIDs, page.MoreSilent = s.SilentIDs[:min(len(s.SilentIDs), maxSilent)], max(len(s.SilentIDs)-maxSilent, 0)
 	return page
+}
+
+// ownTrouble says what keeps a peer from doing its part, of which the network's verdict need show nothing. Either argument may be nil.
+func ownTrouble(own *peer.Usage, s *client.Status) (_ verdict, troubled bool) {
+	evicts := func(f client.Finding) bool {
+		return f.Kind == survey.Eviction && f.Peer == own.ID.String() && !f.Resolved
+	}
+	switch {
+	case own == nil:
+	case s != nil && slices.ContainsFunc(s.Findings, evicts):
+		return verdict{bad, "This peer is evicted", `It is given no seats until the stewards pardon it. "lanternpost findings" says why.`}, true
+	case own.Full:
+		return verdict{bad, "This peer takes no writes", "Its disk is full, or cannot be written to. Free some room or raise --max-disk, and see its log."}, true
+	case own.Seats == 0:
+		return verdict{unknown, "This peer has no seat", "It may be new, a spare or leaving, or the stewards may not hear it."}, true
+	case own.OpenSeats == 0:
+		return verdict{mending, "This peer cannot vote", "None of its seats has an open term, as after a restart or while it does not hear the stewards."}, true
+	}
+	return verdict{}, false
+}
+
+// putFirst makes a verdict the headline, and tells the one that it replaces below it. The colour is that of the graver.
+func (f *frame) putFirst(v verdict) {
+	f.Reasons = slices.Insert(slices.Clone(f.Reasons), 0, strings.TrimSpace(f.Verdict.Headline+". "+f.Verdict.More))
+	if order := []severity{good, unknown, mending, bad}; slices.Index(order, f.Verdict.Severity) > slices.Index(order, v.Severity) {
+		v.Severity = f.Verdict.Severity
+	}
+	f.Verdict = v
 }
 
 // selectFindings returns those that the page has room for, in their order. The open ones come first, and
@@ -112,6 +149,8 @@ func tiles(g *proof.Genesis, s *client.Status) (tiles []tile) {
 			t.Severity, t.Hint = bad, t.Hint+" It has lost earlier terms, so what was saved only in those may be missing."
 		case c.Unserved || c.Complete < g.Threshold || c.Writable < g.Threshold:
 			t.Severity = bad
+		case c.LastingGap:
+			t.Severity, t.Hint = mending, t.Hint+" Earlier terms were written off, so what has not been saved again since is read with a gap."
 		case c.Complete < g.CohortSize || c.Termless+c.Full > 0:
 			t.Severity = mending
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"html/template"
 	"net/http"
 	"strings"
 	"time"
@@ -88,45 +87,14 @@ func admitAbsence(r *http.Request, err error) error {
 	return withheld{error: fmt.Errorf("%w: it may have been saved all the same: %w", client.ErrRefused, err)}
 }
 
-var withheldPage = template.Must(template.New("").Parse(`<!doctype html>
-<html lang="en">
-<meta charset="utf-8">
-<meta name="viewport" content="width=device-width">
-<title>This cannot be confirmed</title>
-<style>
-:root { color-scheme: light dark; font: 15px/1.6 system-ui, sans-serif }
-body { max-width: 40rem; margin: 2rem auto; padding: 0 1rem; overflow-wrap: anywhere }
-</style>
-<h1>This cannot be confirmed</h1>
-<p>The gateway says: {{.Why}}.
-<p>Try again later, or <a href="{{.Link}}">see {{.What}}</a>, which may be out of date.
-`))
-
-// refuseWithheld sends a refusal that leads to what was withheld, and reports whether err is one.
-func refuseWithheld(w http.ResponseWriter, r *http.Request, err error) bool {
-	e, ok := errors.AsType[withheld](err)
-	if !ok || r.Method == methodPropfind {
-		return false
+// withCause adds to a refusal for want of confirmation that the stewards are down, if so, since no member can then confirm anything.
+func (g *gateway) withCause(r *http.Request, err error) error {
+	if _, ok := errors.AsType[withheld](err); !ok || !client.CaveatOf(err).Unconfirmed || g.StewardsFault == nil {
+		return err
+	} else if fault := g.StewardsFault(r.Context()); fault != nil {
+		return fmt.Errorf("%w. The cause is that %w", err, fault)
 	}
-	query, what, why := r.URL.Query(), "the answer as it is", forStrangers(err, http.StatusServiceUnavailable)
-	if !e.revision.IsZero() {
-		what = "the newest proven revision, " + e.revision.String()
-		if query.Has("revision") {
-			what = "revision " + e.revision.String()
-		}
-		query.Set("revision", e.revision.String())
-		w.Header().Set("Lanternpost-Revision", e.revision.String())
-	}
-	link := "?" + strings.TrimPrefix(query.Encode()+"&"+allowUnconfirmed, "&") // with no path, it stays below a proxy's prefix
-	w.Header().Set("Link", "<"+link+`>; rel="alternate"`)
-	if strings.Contains(r.Header.Get("Accept"), "text/html") {
-		w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		w.WriteHeader(http.StatusServiceUnavailable)
-		withheldPage.Execute(w, map[string]string{"Why": why, "Link": link, "What": what})
-	} else {
-		refuse(w, r, http.StatusServiceUnavailable, fmt.Sprintf("%v; to accept %s, ask for %s%s", why, what, publicPath(r), link))
-	}
-	return true
+	return err
 }
 
 // publicPath returns a request's path as its caller has it, as far as a proxy says.

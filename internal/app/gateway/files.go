@@ -44,7 +44,7 @@ func (g *gateway) file(w http.ResponseWriter, r *http.Request) error {
 	case len(segments) == 1 && wantsWhole(r):
 		return fmt.Errorf("%w: ?format is for one folder, and not for a collection", client.ErrBadInput)
 	case len(segments) == 1:
-		return g.logs.sendWritten(w, func(w http.ResponseWriter) error { return g.serveFolders(w, r, a) })
+		return g.logs.sendWritten(w, func(w http.ResponseWriter) error { return g.serveFolders(w, r, a, segments[0]) })
 	}
 	t, err := readTerms(r)
 	if err != nil {
@@ -109,7 +109,7 @@ func (g *gateway) chunk(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	ctx, _ := archive.Hurry(r.Context())
-	data, err := a.Chunk(ctx, id)
+	data, err := a.NamedChunk(ctx, id)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ import (
 	"lanternpost.org/lanternpost/client"
 	"lanternpost.org/lanternpost/internal/app/discreet"
 	"lanternpost.org/lanternpost/internal/base/recent"
+	"lanternpost.org/lanternpost/internal/storage/floors"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -53,6 +54,8 @@ const (
 // Config says what a gateway serves.
 type Config struct {
 	Genesis func(context.Context) (*proof.Genesis, error) // for new readers
+	// StewardsFault, if set, is [client.Network.StewardsFault].
+	StewardsFault func(context.Context) error
 	// Client returns the gateway's client for a collection.
 	Client func(collection proof.Key) (*client.Client, error)
 	Token  string // what a write must present
@@ -193,6 +196,7 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			err = admitAbsence(r, err)
 		}
 		if err != nil {
+			err = g.withCause(r, err)
 			code := status(err)
 			if code >= http.StatusInternalServerError && r.Context().Err() == nil {
 				g.warn("request failed", r, err, "status", code)
@@ -211,9 +215,8 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 			if cause := causeOf(err); cause != "" {
 				w.Header().Set("Lanternpost-Cause", cause)
 			}
-			if h.Del("Content-Disposition"); !refuseWithheld(w, r, err) {
-				refuse(w, r, code, forStrangers(err, code))
-			}
+			h.Del("Content-Disposition")
+			sendRefusal(w, r, code, err)
 		}
 	})
 }
@@ -222,6 +225,10 @@ func (g *gateway) stored(serve func(http.ResponseWriter, *http.Request) error) h
 func forStrangers(err error, code int) string {
 	_, onDisk := errors.AsType[*fs.PathError](err)
 	switch {
+	case errors.Is(err, floors.ErrLocked) && errors.Is(err, client.ErrUnknown):
+		return "the write may have taken effect, but another process keeps this gateway's floors locked"
+	case errors.Is(err, floors.ErrLocked):
+		return "another process keeps this gateway's floors locked, and may have been paused"
 	case onDisk && errors.Is(err, client.ErrUnknown):
 		return "the write may have taken effect, but this gateway has a fault of its own, which its log describes"
 	case onDisk, code == http.StatusInternalServerError && !errors.Is(err, archive.ErrNewerFormat):
@@ -272,7 +279,7 @@ func status(err error) int {
 		return http.StatusGatewayTimeout
 	case is(client.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
-	case is(archive.ErrWouldReplace), is(errAmbiguous):
+	case is(archive.ErrWouldReplace), is(errAmbiguous), is(errSameNumber):
 		return http.StatusConflict
 	case is(client.ErrBadInput):
 		return http.StatusBadRequest
@@ -282,7 +289,7 @@ func status(err error) int {
 		return http.StatusForbidden
 	case is(client.ErrConflict), is(errOtherVersion):
 		return http.StatusPreconditionFailed
-	case is(client.ErrRefused):
+	case is(client.ErrRefused), is(floors.ErrLocked):
 		return http.StatusServiceUnavailable
 	case is(archive.ErrNewerFormat): // it is there, so this must not pass for an absence
 		return http.StatusInternalServerError

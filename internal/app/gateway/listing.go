@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"html/template"
 	"io"
@@ -30,6 +32,7 @@ var listingPage = template.Must(template.New("").Parse(`
 body { max-width: 60rem; margin: 2rem auto; padding: 0 1rem }
 h1 { font-size: 1.25rem } table { width: 100% } a { text-decoration: none }
 h1, td:first-child { overflow-wrap: anywhere }
+.caution { padding: .4rem .7rem; border-left: 4px solid #d9962b; background: #d9962b22 }
 td + td { text-align: right; white-space: nowrap; opacity: .7 }
 @media (max-width: 32rem) { td:first-child { width: 55% } td + td { white-space: normal } }
 </style>
@@ -38,6 +41,9 @@ td + td { text-align: right; white-space: nowrap; opacity: .7 }
 {{end}}
 {{- define "row" -}}
 <tr><td>{{if .Link}}<a href="{{.Link}}">{{.Name}}</a>{{else}}{{.Name}}{{end}}<td>{{.Size}}<td>{{.Note}}
+{{end}}
+{{- define "caution" -}}
+<tr><td colspan="3" class="caution">{{.}}
 {{end}}
 {{- define "foot" -}}
 </table>
@@ -113,15 +119,40 @@ func redirected(w http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
-func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archive.Archive) error {
+func (g *gateway) serveFolders(w http.ResponseWriter, r *http.Request, a *archive.Archive, collection string) error {
 	if redirected(w, r) {
 		return nil
 	}
 	list, err := g.list(w, r, a, r.URL.Query().Has("strict"))
+	if err == nil && isEmpty(list) {
+		err = g.checkRegistered(r.Context(), collection)
+	}
 	if err != nil || endedByCondition(w, r) {
 		return err
 	}
 	return sendListing(w, r, "Folders", func(page listing) error { listFolders(page, list, onward(r, "")); return nil })
+}
+
+func isEmpty(list *archive.List) bool {
+	return len(list.Folders)+len(list.Unanswered)+len(list.Newer) == 0
+}
+
+// checkRegistered keeps a mistyped id from passing for a collection without folders. If the stewards do not say, the empty list is still true.
+func (g *gateway) checkRegistered(ctx context.Context, collection string) error {
+	c, err := g.collection(collection)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	if g.listings.Acquire(ctx, 1) != nil {
+		return nil
+	}
+	defer g.listings.Release(1)
+	if _, err := c.Registration(ctx); errors.Is(err, client.ErrAbsent) {
+		return fmt.Errorf("%w; check the id, and that this is a gateway of its network", err)
+	}
+	return nil
 }
 
 // onward returns the query for the links of a listing, so that they keep to its revision, if it was asked for one, and to what it allows.
@@ -137,6 +168,10 @@ func onward(r *http.Request, revision string) string {
 }
 
 func listFolders(page listing, list *archive.List, query string) {
+	page.addMarks(list.Caveat())
+	if isEmpty(list) {
+		page.add(row{Name: "No folder is listed under this id."})
+	}
 	for _, f := range list.Folders {
 		page.add(row{f.Name + "/", link(linkName(list, f.Name)) + "/" + query, humanize.IBytes(uint64(f.Bytes)), "revision " + f.Revision.String()})
 	}
@@ -146,7 +181,6 @@ func listFolders(page listing, list *archive.List, query string) {
 	for _, name := range list.Newer { // a mirror then reports that it cannot follow the link, and keeps its copy
 		page.add(row{name + "/", link(linkName(list, name)) + "/" + query, "", "in a newer format than this gateway knows"})
 	}
-	page.addMarks(list.Caveat())
 }
 
 // linkName returns the one segment by which to link to a folder. Its slashes stay only if every other way is ambiguous.
@@ -173,6 +207,10 @@ func serveDir(w http.ResponseWriter, r *http.Request, folder *archive.Folder, di
 
 func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.Entry) error {
 	query := onward(r, folder.Block.Revision.String())
+	if r.URL.Query().Has("revision") && !folder.Block.Fresh {
+		page.caution(fmt.Sprintf("This is revision %v. It is not confirmed to be the newest.", folder.Block.Revision))
+	}
+	page.addMarks(folder.Doubts().And(client.Caveat{Gap: folder.Block.Gap}))
 	for e, err := range folder.List(r.Context(), dir) {
 		if err != nil {
 			return err
@@ -187,7 +225,6 @@ func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.
 			page.add(row{e.Name() + " → " + e.Target, "", "", modified})
 		}
 	}
-	page.addMarks(folder.Doubts())
 	if dir.Path == "" {
 		// This is no link, since a program that copies the folder would follow it.
 		format := "?format="
@@ -199,9 +236,11 @@ func listDir(page listing, r *http.Request, folder *archive.Folder, dir archive.
 	return nil
 }
 
-// addMarks puts into words what a reader of the page would not see in its headers.
+// addMarks puts into words what a reader of the page would not see in its headers. They go above the rows, of which there may be many.
 func (l listing) addMarks(c client.Caveat) {
 	for _, sentence := range c.Explain("this list") {
-		l.add(row{Name: strings.ToUpper(sentence[:1]) + sentence[1:] + "."})
+		l.caution(strings.ToUpper(sentence[:1]) + sentence[1:] + ".")
 	}
 }
+
+func (l listing) caution(sentence string) { listingPage.ExecuteTemplate(l.w, "caution", sentence) }

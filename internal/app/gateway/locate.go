@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -165,6 +166,8 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 		switch {
 		case err == nil && t.revision.IsZero() && t.floor.After(p.folder.Block.Revision):
 			return g.follow(ctx, a, g.heads.join(headKey{a, s.name, t}), s)
+		case err == nil && mayBeShared(t.revision):
+			return g.checkOnlyOne(ctx, a, segments, splits, i, p, t)
 		case !notFound(err):
 			return p, err
 		case p.folder != nil:
@@ -188,6 +191,35 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 		nearest, lacks = g.meetFloor(ctx, a, suspects, t)
 	}
 	return nearest, marks.Qualify(lacks)
+}
+
+var errSameNumber = errors.New(`two folders with nested names have this path in a revision of this number; write the one that you mean with ` + wideSlash + ` for each slash in its name, or ask the reading room`)
+
+// mayBeShared reports whether folders are likely to have a revision's number in common. As a rule it is a clock's reading
+// in microseconds. A low one is a count from 1, which a writer whose clock is behind may have given to all its blocks.
+func mayBeShared(r proof.Revision) bool { return !r.IsZero() && r.Seq < 1<<16 }
+
+// checkOnlyOne returns p, to which the i'th split has led, unless a longer name has something else at that address.
+// That one may have been there first, and an address with a revision must never give other bytes.
+func (g *gateway) checkOnlyOne(ctx context.Context, a *archive.Archive, segments []string, splits []split, i int, p place, t terms) (place, error) {
+	rivals := splits[i+1:]
+	if len(segments) > maxNameSegments {
+		long, err := listedSplits(ctx, a, segments, splits)
+		if err != nil && !t.lenient {
+			return place{}, err
+		}
+		rivals = slices.Concat(rivals, long)
+	}
+	rivals = slices.DeleteFunc(slices.Clone(rivals), func(s split) bool { return s.path == splits[i].path }) // an alias yields to the name itself
+	for k, read := range g.readAll(a, rivals, terms{revision: t.revision, lenient: t.lenient}) {
+		switch other, err := g.follow(ctx, a, read, rivals[k]); {
+		case err == nil && (p.file.Kind != archive.File || other.file.Kind != archive.File || !slices.Equal(other.file.tag, p.file.tag)):
+			return place{}, fmt.Errorf("%w (they are %q and %q)", errSameNumber, splits[i].name, rivals[k].name)
+		case err != nil && !notFound(err) && !t.lenient:
+			return place{}, err
+		}
+	}
+	return p, nil
 }
 
 // meetFloor returns the answer of the first split whose block reaches a request's floor, or else a refusal.

@@ -38,6 +38,9 @@ type Status struct {
 	Concentrated int `json:"cohorts_concentrated"` // one operator has more than f seats
 	Unlisted     int `json:"cohorts_unlisted"`     // the survey did not learn who sits in them
 
+	// LastWriteOff is the epoch of the latest write-off that the stewards list. Unlike Epoch, it is the same whenever a voter looks.
+	LastWriteOff proof.Term `json:"-"`
+
 	Revisions uint64 `json:"revisions"`
 	// Partial means that too few members of some cohort were heard to count what it has, so Revisions and Backlog may be higher.
 	Partial bool `json:"counts_partial"`
@@ -117,6 +120,8 @@ type CohortStatus struct {
 
 	// Gap says that more than f members show lost terms, which have neither come back nor been acknowledged.
 	Gap bool
+	// LastingGap says that they show terms that were written off, acknowledged or not. Readers are told of those for good.
+	LastingGap bool
 
 	// Members that answered, and are not complete whatever they say.
 	Evicted     int
@@ -258,6 +263,11 @@ func (s *Status) readLedger(l *ledger) {
 	s.Incomplete = max(s.Incomplete, count(func(r *record.Status) int { return r.Incomplete }))
 	s.WrittenOff = cmp.Or(count(func(r *record.Status) int { return r.Unacknowledged() }), s.WrittenOff)
 	s.Concentrated = count(func(r *record.Status) int { return r.Concentrated })
+	for _, r := range l.reports {
+		if r.Event == record.WrittenOff {
+			s.LastWriteOff = max(s.LastWriteOff, r.Term)
+		}
+	}
 }
 
 // seatIn returns what a peer says of its seat in a cohort, which is nothing if it knows of none.
@@ -292,7 +302,7 @@ func cohortSizes(g *proof.Genesis, seats seating, said map[proof.Key]*wire.Statu
 // It returns the revisions whose proofs more than f of them have lost.
 func (s *Status) tallyCohort(g *proof.Genesis, from *census, prefix proof.Prefix, size uint64, astray map[place]bool, acknowledged proof.Term) (unproven []proof.Ref) {
 	c, holes := CohortStatus{Prefix: prefix, Revisions: size}, make(map[proof.Ref]int)
-	var incomplete, writtenOff int // members who say so
+	var incomplete, writtenOff, lasting int // members who say so
 	// Stewards that are a block apart can between them list more members than there are seats.
 	members := from.seats[prefix]
 	withholders := from.findings.withholders(members)
@@ -307,6 +317,7 @@ func (s *Status) tallyCohort(g *proof.Genesis, from *census, prefix proof.Prefix
 		c.Answered, c.Reported, c.Writable = c.Answered+1, c.Reported+count(r.reported), c.Writable+count(seat.Open && !r.said.Full && !evicted)
 		c.Termless, c.Full = c.Termless+count(!seat.Open), c.Full+count(r.said.Full)
 		c.Evicted, c.Withholding = c.Evicted+count(evicted), c.Withholding+count(withholds)
+		lasting += count(seat.Gap.From == 0 && seat.Gap.To != 0)
 		if seat.Gap.From != 0 {
 			incomplete++
 		} else if seat.Gap.To > acknowledged {
@@ -325,6 +336,7 @@ func (s *Status) tallyCohort(g *proof.Genesis, from *census, prefix proof.Prefix
 			c.Complete, c.Fetching = c.Complete+1, c.Fetching+count(r.said.Backlog.Copies > 0)
 		}
 	}
+	c.LastingGap = lasting > g.Faults()
 	if c.Gap = incomplete+writtenOff > g.Faults(); writtenOff > g.Faults() {
 		s.WrittenOff++
 	} else if c.Gap {

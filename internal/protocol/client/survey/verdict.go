@@ -60,7 +60,7 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	r.when(s.Reads.Failed > 0, "Of %d reads of revisions that are reported as lost, %d failed just now. Start any peer that may still have them, "+
 		"or have the owners run \"lanternpost check\", which mends them with --repair-from.", s.Reads.Tried, s.Reads.Failed)
 	r.count(s.WrittenOff, "write-off has", "write-offs have", "given up on earlier terms of a cohort, so whatever was saved only in those may be lost, even if the members are back. "+
-		fmt.Sprintf("Have the owners run \"lanternpost check\". The stewards' operators can then clear this, each with \"lanternpost acknowledge %d --home STEWARD\".", s.Epoch))
+		"Have the owners run \"lanternpost check\". "+s.acknowledgeAdvice()+" That vote does nothing for readers. "+GapCure)
 	r.count(s.Incomplete, "cohort", "cohorts", "took over without enough of the earlier members, so saved revisions may be missing. Start those members again, with their disks, before the terms are written off.")
 	r.count(unreachable, "cohort has", "cohorts have", fmt.Sprintf("%d or more members that do not answer, so saved revisions may have no holder within reach. Start them again, with their disks.", g.Threshold))
 	r.when(unreachable > 0 && s.Spares > 0, "Readers may still be served from spare copies, but those cannot show that they have all that was saved.")
@@ -81,8 +81,8 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	r.when(s.CutShort, "The survey ran out of time, so the state of some cohorts is unknown.")
 	r.count(unknown, "cohort has", "cohorts have", "members that were too busy or too slow to say how things stand.")
 	r.when(s.Unread, "The stewards did not list the findings that their ledger keeps, so there may be a loss among them.")
-	r.when(!s.Ledger, "The stewards are out of reach, so writes stop, and what their ledger knows of losses cannot be read.")
-	r.when(s.Ledger && s.Stewards < s.Quorum, "Only %d of the %d stewards answer, and it takes %d to renew leases and replace peers, so writes stop.", s.Stewards, s.Council, s.Quorum)
+	r.when(!s.Ledger, "The stewards are out of reach, so writes stop, and what their ledger knows of losses cannot be read. "+startStewards)
+	r.when(s.Ledger && s.Stewards < s.Quorum, "Only %d of the %d stewards answer, and it takes %d to renew leases and replace peers, so writes stop. "+startStewards, s.Stewards, s.Council, s.Quorum)
 	r.when(s.stalled(g), "The stewards' ledger has been stuck for %v, so rotation has stopped: lost and restarted peers get no new term.", s.Stalled.Round(time.Second))
 	r.when(s.Ledger && s.Cohorts == 0, "No cohort is seated, so nothing can be saved until %d peers have joined.", g.FoundingPeers)
 	r.count(unwritable, "cohort cannot", "cohorts cannot", fmt.Sprintf("save writes: fewer than %d members answer, have an open term and have room on disk.", g.Threshold))
@@ -97,7 +97,7 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 	r.count(int(s.UnderWay()), "copy is", "copies are", "still to be made.")
 	r.count(int(s.Deferred), "copy is", "copies are", "with members that are away and expected back. Their stand-ins vote, and will copy the bytes if they stay away.")
 	r.count(int(s.Spares), "spare copy of a cohort's blocks is", "spare copies of cohorts' blocks are", "with other peers, because the ledger is not filling seats. Keep all peers running until it does.")
-	r.when(s.Quorum <= s.Stewards && s.Stewards < s.Council, "Only %d of the %d stewards answer. Writes stop if fewer than %d do.", s.Stewards, s.Council, s.Quorum)
+	r.when(s.Quorum <= s.Stewards && s.Stewards < s.Council, "Only %d of the %d stewards answer. Writes stop if fewer than %d do. "+startStewards, s.Stewards, s.Council, s.Quorum)
 	if !s.stalled(g) {
 		r.count(s.CutOff, "steward is", "stewards are", "cut off from the other stewards or from most peers, and cannot help to renew leases or replace peers.")
 	}
@@ -112,6 +112,34 @@ func Judge(g *proof.Genesis, s *Status) Verdict {
 		return Verdict{Degraded, r}
 	}
 	return Verdict{OK, []string{}}
+}
+
+const startStewards = "Start each steward that has stopped, with its own folder."
+
+// GapCure says how the refusals end that a write-off leaves behind.
+const GapCure = `A folder or block from before a write-off is refused until its owner saves it again, with "lanternpost add" or "put", ` +
+	`and a collection's lists are refused until the owner runs "lanternpost accept-gaps" or, for the list of folders, "add --mend-list".`
+
+// acknowledgeAdvice must give every steward's operator the same motion, though they look at different times.
+func (s *Status) acknowledgeAdvice() string {
+	epoch := "EPOCH"
+	if s.LastWriteOff != 0 {
+		epoch = fmt.Sprint(s.LastWriteOff)
+	}
+	return fmt.Sprintf(`The stewards' operators can then clear this, each with "lanternpost acknowledge %s --home STEWARD". `+
+		`All must give the same epoch, so if "lanternpost motions" lists such a vote already, join that one.`, epoch)
+}
+
+// LastingGaps says what acknowledged write-offs still mean for readers, or nothing if there are none.
+// They never end, so they do not bear on the verdict, which could then show nothing new.
+func (s *Status) LastingGaps() string {
+	var n int
+	for _, c := range s.ByCohort {
+		n += count(c.LastingGap && !c.Gap)
+	}
+	var r reasons
+	r.count(n, "cohort has", "cohorts have", "a gap from a write-off that the stewards have acknowledged, and waiting does not end it. "+GapCure)
+	return strings.Join(r, "")
 }
 
 func (s *Status) reportsLoss() bool { return s.Lost+s.Spilled+s.Unproven > 0 }

@@ -135,7 +135,7 @@ var conditions = []struct {
 
 	{"five members are dead, and the ledger has not noticed", func(w *world) { w.killPeers(5) }, Damaged, "no holder within reach"},
 	{"a term is incomplete", func(w *world) { w.ledger.Status.Incomplete = 1 }, Damaged, "may be missing"},
-	{"terms were written off", func(w *world) { w.ledger.Status.Reports[record.WrittenOff] = 1 }, Damaged, "lanternpost acknowledge 40 "},
+	{"terms were written off", func(w *world) { w.writeOff(9) }, Damaged, "lanternpost acknowledge 9 "},
 	{"bytes are lost", func(w *world) { w.reportLoss(5, false) }, Damaged, "nobody serves the bytes"},
 }
 
