@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,12 +15,13 @@ import (
 	"lanternpost.org/lanternpost/internal/storage/home"
 	"lanternpost.org/lanternpost/internal/wire"
 	"lanternpost.org/lanternpost/internal/wire/manifest"
+	"lanternpost.org/lanternpost/internal/wire/record"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
 
-// PutOptions makes a write conditional. After a retry, any write may appear twice in the block's log,
-// but a conditional one only with nothing between. A condition is refused, and not judged,
+// PutOptions makes a write conditional. A write that a rival has finished may appear twice in a row
+// in the block's log. A condition is refused, and not judged,
 // if the cohort has nothing as new as the client's floor and no gap accounts for that.
 type PutOptions struct {
 	// IfRevision and IfAbsent keep a write from replacing a revision that the writer has not seen. The gain was not measured. They
@@ -83,14 +85,18 @@ type Obstacle struct {
 	Manifest bool // some say that it begins as a folder's; otherwise they cannot read it
 }
 
-// Put saves data as the newest revision of a block, and returns its proof. Data that begin as one of a home's secrets are ErrBadInput.
+// Put saves data as the newest revision of a block, and returns its proof. Data that hold one of a home's secrets are ErrBadInput.
 // If the error is a [Caveat], the write is saved and its block is returned too, but it may miss its stamp, and is best made again.
 func (c *Client) Put(ctx context.Context, name string, data []byte, o PutOptions) (_ *Block, err error) {
 	defer annotate(&err, "put", name)
 	if len(data) > proof.MaxBlockBytes {
 		return nil, ErrTooLarge
-	} else if what := home.SecretIn(data); what != "" {
-		return nil, fmt.Errorf("%w: the data are %s, and whoever can reach the network can read a block", ErrBadInput, what)
+	}
+	// The file of a chunk has been searched as a whole, unless an earlier release stored it, and then it must stay mendable.
+	if !strings.HasPrefix(name, record.ChunkPrefix) {
+		if what := home.SecretIn(data); what != "" {
+			return nil, fmt.Errorf("%w: the data hold %s, and whoever can reach the network can read a block", ErrBadInput, what)
+		}
 	}
 	if !o.Enrolled && manifest.MayNameChunks(data) {
 		if err := c.enrol(ctx, name); err != nil {
@@ -133,7 +139,7 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 	case o.IfAbsent && !o.IfRevision.IsZero():
 		return nil, fmt.Errorf("%w: a block cannot be both absent and at a revision", ErrBadInput)
 	case !allowed:
-		return nil, fmt.Errorf("%w: this key neither owns collection %s nor has its owner's grant", ErrForbidden, c.collection.Short())
+		return nil, c.errNoWriter()
 	}
 	call, copies := c.network.newCall(ctx), c.network.config.Genesis.CohortSize
 	defer func() { call.end(len(data), err) }()
@@ -170,6 +176,8 @@ func (c *Client) write(ctx context.Context, name string, change proof.Change, da
 		change.Parent = o.IfRevision
 	}
 	w.Change, w.Patient, w.Bulk = change, call.patient(), o.Bulk
+	w.AtLevel8 = func() bool { return c.network.seemsAtLevel8(ctx) }
+	w.Unfinished = func(signed proof.Revision) { _ = c.floors.Raise(unfinishedFloor(id), signed) } // the write fails either way
 	var disapproval error
 	if o.Approve != nil {
 		w.Approve = func() bool {

@@ -30,7 +30,7 @@ func (s *steward) showClock() error {
 		s.peerClocks.forget()
 		return nil
 	}
-	if ledger.Query(s.read, func(l *ledger.State) bool { return l.Leaps(due.Offset.From(l.Now())) }) && !s.peersBearOut(proof.At(shows)) {
+	if ledger.Query(s.read, func(l *ledger.State) bool { return l.WouldLeap(due.Offset.From(l.Now())) }) && !s.peersBearOut(proof.At(shows)) {
 		return nil
 	}
 	s.Log.Info("telling the ledger what this steward's clock shows", "time", shows.UTC())

@@ -220,7 +220,9 @@ func (s *steward) pruneEpochs() {
 	var needed []proof.Epoch
 	var asOf proof.Term
 	s.read(func(l *ledger.State) { needed, asOf = l.Epochs(), l.Status().Epoch })
-	s.endorser.prune(needed, asOf)
+	if !s.replica.unchecked.Load() {
+		s.endorser.prune(needed, asOf)
+	}
 }
 
 // endorse exchanges signatures with the other stewards while any epoch lacks its quorum.

@@ -17,6 +17,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/versity/versitygw/auth"
@@ -57,6 +58,7 @@ type gateway struct {
 	backend.BackendUnsupported
 	*shared
 	ctx       context.Context
+	signedAt  time.Time    // by the clock of the request's client
 	isAwaited func() error // see [gateway.serving]; it is nil for a request that changes nothing
 }
 
@@ -68,13 +70,15 @@ type shared struct {
 	blocks  bounded
 	archive *archive.Archive
 
-	buckets     *recent.Map[string, *bucket]
-	shelved     *recent.Map[string, string] // names, by their stems
-	enrolled    *recent.Map[string, bool]   // the parts that are known to be in their objects' rosters
-	bucketReads singleflight.Group
-	records     *recent.Cache[revisionOf, *record] // without their content
-	turns       turns
-	room        room
+	buckets       *recent.Map[string, *bucket]
+	shelved       *recent.Map[string, string] // names, by their stems
+	enrolled      *recent.Map[string, bool]   // the parts that are known to be in their objects' rosters
+	grantPrefix   atomic.Pointer[string]      // as the stewards last gave it
+	bucketReads   singleflight.Group
+	bucketChanges atomic.Uint64                      // counts this gateway's writes to any bucket's settings
+	records       *recent.Cache[revisionOf, *record] // without their content
+	turns         turns
+	room          room
 }
 
 // Serve serves a client's collection until ctx ends. It tells listening the addresses once it has them.
@@ -91,7 +95,9 @@ func Serve(ctx context.Context, c *client.Client, timeout time.Duration, keys ho
 	c.Network().HoldDirectory()
 	root := auth.Account{Access: keys.Access, Secret: keys.Secret, Role: auth.RoleAdmin}
 	server, err := s3api.New(g, middlewares.RootUserConfig{Access: keys.Access, Secret: keys.Secret}, region, auth.NewIAMServiceSingle(root), nil, nil, nil, nil,
-		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithMpMaxParts(maxParts), s3api.WithConcurrencyLimiter(maxConnections, maxRequests),
+		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithMpMaxParts(maxParts),
+		s3api.WithWrapListener(newConnections(maxConnections).listen),
+		s3api.WithConcurrencyLimiter(2*maxConnections, maxRequests), // it counts a connection for a moment after that is closed
 		s3api.WithMiddleware("/", handle), s3api.WithOnListenAddrs(listening))
 	if err != nil {
 		return err
@@ -105,6 +111,9 @@ func Serve(ctx context.Context, c *client.Client, timeout time.Duration, keys ho
 		return server.ShutDown()
 	}
 }
+
+// detached returns the gateway for calls that go on whether or not a client waits.
+func (g *gateway) detached() *gateway { return &gateway{shared: g.shared, ctx: g.lasting} }
 
 func (*gateway) String() string             { return "Lanternpost" }
 func (*gateway) StoresDotSegmentKeys() bool { return true }
