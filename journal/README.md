@@ -10,7 +10,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | about | entries |
 |---|---|
 | proofs | [their format](proof-format.md), [signatures](signatures.md), [believing signers who have left](anchoring.md), [outlasting the stewards](bridges.md), [the size of a cohort](cohort-size.md) |
-| reads and writes | [floors](floors.md), [settling a read](settling.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that land late](late-writes.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [freeing their space](freeing-space.md), [retention and recovery keys](retention.md), [who gives an order](giving-orders.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [what a restore may replace](restoring.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [export and import](export.md), [freezing](freezing.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
+| reads and writes | [floors](floors.md), [settling a read](settling.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that land late](late-writes.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [freeing their space](freeing-space.md), [retention and recovery keys](retention.md), [who gives an order](giving-orders.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [what a restore may replace](restoring.md), [its markers](markers.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [export and import](export.md), [freezing](freezing.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [leaps of the date](leaps.md), [failed replays](failed-replays.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [packages and invitations](packaging.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [seats by capacity](capacity.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [spare copies](spare-copies.md), [disks that fail](disk-health.md), [starting anew](starting-anew.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [its derived keys](derived-keys.md), [a peer with 20 TB](large-peer.md), [restored backups](backups.md) |
@@ -44,6 +44,8 @@ A bug's name gives the area or the check in which it was found.
 
 Each file says what was tried, or that nothing was. [The known issues](../docs/known-issues.md) list the same bugs for users.
 
+- [archive-6906](bugs/archive-6906.md): An import that is interrupted can leave a pruned or deleted revision shown
+- [store-6713](bugs/store-6713.md): `usage` can date a count later than members weighed it
 - [writes-6005](bugs/writes-6005.md): A log can show an attempt that was never saved
 - [stewards-400](bugs/stewards-400.md): With one steward off, a cold start of the others stops writes until their operators act
 - [writes-464](bugs/writes-464.md): An unfinished write that is larger than what the quota has left blocks conditional writes to its block, until a plain `put`
@@ -106,6 +108,36 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [archive-6905](bugs/archive-6905.md): A collection at two thirds of its quota could not be moved into the same quota
+- [archive-6904](bugs/archive-6904.md): A rescue within one network accepted the rescuer's own gaps
+- [archive-6903](bugs/archive-6903.md): After a later export, `import` succeeded without what the network had lost
+- [archive-6902](bugs/archive-6902.md): A standby erased what another key had deleted in the first network
+- [archive-6901](bugs/archive-6901.md): A stopped import left in force a prune that had been cancelled
+- [archive-6900](bugs/archive-6900.md): `move` published what was pruned or deleted
+- [repair-6810](bugs/repair-6810.md): `leave` could not succeed in a container
+- [repair-6809](bugs/repair-6809.md): A peer in a container joined again as soon as it had left
+- [reads-6808](bugs/reads-6808.md): A paused command made its home's gateway answer 500
+- [reads-6806](bugs/reads-6806.md): A mistyped collection was an empty page, and pages did not fit a phone
+- [reads-6805](bugs/reads-6805.md): The reading room failed on deleted folders
+- [reads-6804](bugs/reads-6804.md): Pages showed an order to prune as a save or as the delete
+- [reads-6803](bugs/reads-6803.md): A listing lost its caveat, and the 503 before it blamed the members
+- [verdict-6802](bugs/verdict-6802.md): The verdict's advice split the stewards' vote
+- [verdict-6801](bugs/verdict-6801.md): The dashboard said ok while readers were refused for good
+- [verdict-6800](bugs/verdict-6800.md): An evicted or full peer's own dashboard was green
+- [archive-6715](bugs/archive-6715.md): Deleting a folder hid the chunks of a live copy
+- [archive-6714](bugs/archive-6714.md): `log` and `diff` misreported an object
+- [archive-6712](bugs/archive-6712.md): A file of mode 000 was called never saved
+- [archive-6711](bugs/archive-6711.md): `cat` called a file absent, or gave another folder's
+- [verdict-6710](bugs/verdict-6710.md): `where` passed an unanchored revision
+- [archive-6709](bugs/archive-6709.md): `--repair-from` could not mend a large object
+- [archive-6708](bugs/archive-6708.md): `--repair-from` reported an upload that never happened
+- [archive-6707](bugs/archive-6707.md): A resumed `check` passed a revision that it had never sampled
+- [archive-6705](bugs/archive-6705.md): A stray file hid a disk that was not mounted
+- [archive-6704](bugs/archive-6704.md): `add` published old bytes after a power cut
+- [archive-6703](bugs/archive-6703.md): A sync could not delete on a full disk
+- [archive-6702](bugs/archive-6702.md): A marker spoilt the copy that would repair a folder
+- [archive-6701](bugs/archive-6701.md): Other restores took a marker away
+- [archive-6700](bugs/archive-6700.md): A restore's marker outlived it where no lock could be had
 - [transport-6603](bugs/transport-6603.md): No write succeeded from a line that dropped full datagrams
 - [transport-6602](bugs/transport-6602.md): A gateway shunned TCP to a member that had lost UDP
 - [reads-6601](bugs/reads-6601.md): One live seed among over a hundred was not reached
