@@ -67,6 +67,7 @@ type Archive struct {
 	chunks        collection                                  // the same, but without floors
 	unhidden      collection                                  // the same again, but its logs have what is hidden too; it may be nil
 	usage         func(context.Context) (client.Usage, error) // nil if there can be no quota
+	locator       func() Locator                              // nil if holders cannot be asked
 	timeout       time.Duration
 	reads, writes pace
 	contents      *semaphore.Weighted // the window that the uploads of all objects share
@@ -78,7 +79,7 @@ type Archive struct {
 func New(c *client.Client, timeout time.Duration) *Archive {
 	blocks := c.AllowCaveats()
 	return &Archive{blocks: blocks, chunks: blocks.WithoutFloors(), unhidden: unhidden{blocks.WithoutFloors()}, usage: c.Usage, timeout: timeout, caller: c,
-		contents: semaphore.NewWeighted(2 * windowBytes)}
+		locator: func() Locator { return c.Locator() }, contents: semaphore.NewWeighted(2 * windowBytes)}
 }
 
 // heed returns the error, if any, that goes beside an answer with that caveat.
@@ -106,6 +107,8 @@ type Progress struct {
 	// Unmended is how many chunks were saved over a revision that few members hold, and that has other bytes for them,
 	// as when another release has compressed it. If that revision is lost it stays so, though no file lacks anything.
 	Unmended atomic.Int64
+
+	owesCheck atomic.Bool // see [AddOptions.oweCheck]
 }
 
 // A share is one chunk's part in a Progress. On a slow line it is counted bit by bit.

@@ -444,7 +444,7 @@ func TestALastQuestionFindsAHolderThatHasJustComeBack(t *testing.T) {
 
 func TestWhereHasTheMarksOfARead(t *testing.T) {
 	s := newScarce()
-	for now, want := range map[proof.Time]tally.Caveat{s.Now: {}, s.second.Charter.Expires.Add(time.Hour): {Unanchored: true}} {
+	for now, want := range map[proof.Time]tally.Caveat{s.Now: {}, s.second.Charter.Expires.Add(proof.Duration(time.Hour)): {Unanchored: true}} {
 		link := rpctest.NewLink(now.Std(), time.Minute, func(to proof.Contact, request wire.Message) (wire.Message, time.Duration) {
 			return s.answer(to, request), time.Millisecond
 		})
