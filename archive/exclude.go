@@ -98,7 +98,7 @@ func (list exclusions) checkMatched() error {
 }
 
 // hasUnseen reports whether a pattern has a character that its writer may not have seen, as a list from an editor or a web page can.
-// One in brackets is meant. A byte that is no UTF-8 is a letter of an older encoding, unless it is the mark of UTF-16.
+// One in brackets is meant. A byte that is no UTF-8 is read as Windows would.
 func hasUnseen(pattern string) bool {
 	text := classOrEscape.ReplaceAllStringFunc(pattern, func(s string) string {
 		if s[0] == '[' {
@@ -107,8 +107,9 @@ func hasUnseen(pattern string) bool {
 		return s
 	})
 	return strings.TrimSpace(pattern) != pattern || strings.HasPrefix(text, "\xff\xfe") || strings.HasPrefix(text, "\xfe\xff") ||
-		strings.ContainsFunc(text, func(c rune) bool {
-			return c != ' ' && unicode.In(c, unicode.Cc, unicode.Cf, unicode.Z, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
+		strings.ContainsFunc(mendStrays(text), func(c rune) bool {
+			const blankBraille = '\u2800'
+			return c == blankBraille || c != ' ' && unicode.In(c, unicode.Cc, unicode.Cf, unicode.Z, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
 		})
 }
 

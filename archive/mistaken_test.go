@@ -89,7 +89,7 @@ func TestAStraySpaceDoesNotLetAnIgnoredFileThrough(t *testing.T) {
 	a, _ := newArchive()
 	dir := treeOf(t, "notes", "pay.key", "Icon\r")
 	for pattern, refused := range map[string]bool{"*.key\r": true, "*.key ": true, " *.key": true, "Icon\r": false, "absent[ ]": false,
-		"\ufeffpay.key": true, "pay.key\n*.tmp": true, "pay\u200b.key": true, "pay.key\t*.tmp": true, "my\u00a0notes": true, "\xff\xfep": true, "a[\u200b]b": false, "my notes": false, "caf\xe9": false} {
+		"\ufeffpay.key": true, "pay.key\n*.tmp": true, "pay\u200b.key": true, "pay.key\t*.tmp": true, "my\u00a0notes": true, "\xff\xfep": true, "a[\u200b]b": false, "pay.key\xa0": true, "pay\u2800.key": true, "my notes": false, "caf\xe9": false} {
 		if _, err := a.Add(t.Context(), dir, "tree", AddOptions{Ignore: []string{pattern}, DryRun: true}); errors.Is(err, client.ErrBadInput) != refused {
 			t.Errorf("%q gives %v", pattern, err)
 		}

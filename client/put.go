@@ -92,8 +92,8 @@ func (c *Client) Put(ctx context.Context, name string, data []byte, o PutOptions
 	if len(data) > proof.MaxBlockBytes {
 		return nil, ErrTooLarge
 	}
-	// The file of a chunk has been searched as a whole, unless an earlier release stored it, and then it must stay mendable.
-	if !strings.HasPrefix(name, record.ChunkPrefix) {
+	// Files and objects are searched as they are read in. Those that an earlier release let through must still be mended, and saved again by their deletes.
+	if !strings.HasPrefix(name, record.ChunkPrefix) && !manifest.IsObject(data) {
 		if what := home.SecretIn(data); what != "" {
 			return nil, fmt.Errorf("%w: the data hold %s, and whoever can reach the network can read a block", ErrBadInput, what)
 		}

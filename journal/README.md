@@ -108,6 +108,7 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [archive-6706](bugs/archive-6706.md): `add` said saved over rot that a lost list hid
 - [archive-6905](bugs/archive-6905.md): A collection at two thirds of its quota could not be moved into the same quota
 - [archive-6904](bugs/archive-6904.md): A rescue within one network accepted the rescuer's own gaps
 - [archive-6903](bugs/archive-6903.md): After a later export, `import` succeeded without what the network had lost

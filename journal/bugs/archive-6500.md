@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** It is refused for any control, format or ignorable character, and any space but the plain one, unless that is in brackets. The message shows the character as an escape.
 
+The first fix missed a no-break space in Windows-1252, and a blank in Braille. A test of it found those.
+
 **Cost.** An `--ignore` with a joined emoji that matches nothing is refused too.
 
 **Test.** `TestAStraySpaceDoesNotLetAnIgnoredFileThrough` in `archive`.

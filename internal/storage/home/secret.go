@@ -20,8 +20,8 @@ const KeyHeadBytes = 256
 const tokenLabel = "lanternpost-token-"
 
 var (
-	keyText   = regexp.MustCompile(`(?i:` + keyLabel + `[0-9a-f]{64})|"access_key":"` + s3AccessLabel)
-	tokenText = regexp.MustCompile(`(?i)` + tokenLabel + `[A-Z2-7]{26}`)
+	keyText   = regexp.MustCompile(`(?i:` + keyLabel + `[0-9a-f]{64})|"access_key":"` + s3AccessLabel + `[A-Z2-7]{9}"`)
+	tokenText = regexp.MustCompile(tokenLabel + `[A-Z2-7]{26}`)
 	s3Text    = regexp.MustCompile(`"(access|secret)_key":`)
 
 	// Every label has one of these, in UTF-8 or in UTF-16. To look for them is far quicker than to match all the bytes.

@@ -70,3 +70,16 @@ func BenchmarkSecretIn(b *testing.B) {
 		})
 	}
 }
+
+func TestWhatOnlyMentionsALabelIsNoSecret(t *testing.T) {
+	self, _ := os.Executable() // which has the labels, and the patterns for them
+	program, err := os.ReadFile(self)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, data := range [][]byte{program, []byte("See lanternpost-token-rotation for how we change the gateway's token."), []byte(`{"access_key": "LANTERNPOST..."}`)} {
+		if what := SecretIn(data); what != "" {
+			t.Errorf("%.40q is taken for %s", data, what)
+		}
+	}
+}

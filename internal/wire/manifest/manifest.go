@@ -27,8 +27,11 @@ func Fits(size int) bool { return size > 0 && size <= MaxBytes }
 // Resembles reports whether some bytes begin as a manifest of any version does. Versions are below a tab, so no text does.
 func Resembles(data []byte) bool { return begins(data, Magic) }
 
+// IsObject reports whether some bytes begin as the block of an object does.
+func IsObject(data []byte) bool { return begins(data, ObjectMagic) }
+
 // MayNameChunks reports whether some bytes begin as a manifest or an object does.
-func MayNameChunks(data []byte) bool { return Resembles(data) || begins(data, ObjectMagic) }
+func MayNameChunks(data []byte) bool { return Resembles(data) || IsObject(data) }
 
 func begins(data []byte, magic string) bool {
 	rest, ok := bytes.CutPrefix(data, []byte(magic))
