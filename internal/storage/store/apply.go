@@ -128,6 +128,7 @@ func (s *Store) setRevision(h *head, ref proof.Ref, old, next row) {
 	if !next.exists() {
 		s.setCertificate(ref, seglog.Extent{})
 		s.forgetOrder(ref)
+		s.summarizeRemoved(h, ref)
 	}
 	if ref == h.order && !next.exists() && slices.Contains(s.lost.refs, ref) {
 		h.keepFrom, h.order = proof.Revision{}, proof.Ref{} // an order that cannot be shown must not keep out what may be the last copy

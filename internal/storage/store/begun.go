@@ -15,16 +15,7 @@ func (s *Store) mayYetErase(p *proof.Proposal) bool {
 		return false
 	}
 	block := p.Block()
-	if !p.KeepFrom.After(s.head(block).keepFrom) {
-		return false
-	}
-	for _, value := range s.index.Walk(from(hidingSpace.block(block), hidingSpace.below(block, p.Revision).To)) {
-		var h hiding
-		if s.decode(value, &h); h.cancels {
-			return false
-		}
-	}
-	return true
+	return p.KeepFrom.After(s.head(block).keepFrom) && p.Revision.After(s.lastCancel(block))
 }
 
 // MayYetErase reports whether a proposal is an erasure that has been neither carried out nor cancelled here.

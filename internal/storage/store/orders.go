@@ -1,10 +1,9 @@
 package store
 
 import (
-	"iter"
+	"slices"
 
 	"lanternpost.org/lanternpost/internal/base/codec"
-	"lanternpost.org/lanternpost/internal/storage/store/index"
 	"lanternpost.org/lanternpost/proof"
 )
 
@@ -35,30 +34,82 @@ func (s *Store) forgetOrder(ref proof.Ref) {
 	}
 }
 
-// standing yields, newest first, the orders among some keys of a block that have not been cancelled, and the revision below which each hides.
-func (s *Store) standing(keys index.Range) iter.Seq2[proof.Ref, proof.Revision] {
-	return func(yield func(proof.Ref, proof.Revision) bool) {
-		seen := 0
-		for key, value := range s.index.Walk(reversed(keys)) {
-			var h hiding
-			s.decode(value, &h)
-			if seen++; h.below.IsZero() || seen > maxWeighed || !yield(refOf(key), h.below) || h.cancels {
-				return
-			}
-		}
+// Hiding returns the standing order that hides most of a block, if that is at least all below some revision.
+func (s *Store) Hiding(block proof.BlockID, below proof.Revision) ([]proof.Ref, error) {
+	sum, err := s.summarize(block, (*summary).knowsHidden)
+	if err != nil || sum.hidden.IsZero() || below.After(sum.hidden) {
+		return nil, err
 	}
+	return []proof.Ref{sum.hider.in(block)}, nil
 }
 
-// Hiding returns, newest first, the orders that hide all of a block below some revision, and have not been cancelled.
-func (s *Store) Hiding(block proof.BlockID, below proof.Revision) ([]proof.Ref, error) {
-	return view(s, func() (orders []proof.Ref, _ error) {
-		for ref, hidden := range s.standing(from(hidingSpace.block(block), hidingSpace.below(block, below).To)) {
-			if !below.After(hidden) {
-				orders = append(orders, ref)
+// ordered returns the revisions below which a block's standing orders hide it, and delete it. Either is zero if none does.
+func (s *Store) ordered(block proof.BlockID) (hidden, deleted proof.Revision, _ error) {
+	sum, err := s.summarize(block, (*summary).knowsDeleted)
+	if sum.deleteStands(sum.deleted) {
+		deleted = sum.deleted.revision.Next()
+	}
+	return sum.hidden, deleted, err
+}
+
+// A Candidate is a revision that may carry a standing order.
+type Candidate struct {
+	proof.Ref
+	Deleted bool       // it and all above it are tombstones
+	Stamped proof.Time // zero unless it has a timely stamp
+}
+
+// OrdersOver lists, oldest first, a page of the revisions whose orders stand and may reach a block's history below some revision.
+// It begins at start, and returns where to go on from, or zero at the end. It reads no proof.
+func (s *Store) OrdersOver(block proof.BlockID, below proof.Revision, start proof.Ref) (page []Candidate, next proof.Ref, _ error) {
+	page, err := summarized(s, block, (*summary).knowsAll, func(sum *summary) (page []Candidate, _ error) {
+		// No order reaches past the revision after its own.
+		lowest := place{revision: proof.Revision{Term: below.Term, Seq: below.Seq - 1}}
+		if below.Seq == 0 && below.Term > 0 {
+			lowest.revision.Term--
+		}
+		lowest, next = highest(highest(lowest, placeOf(start)), sum.cancel), proof.Ref{}
+		var refs []proof.Ref
+		walk := func(ks keyspace, first place, counts func(value []byte) bool) {
+			keys, seen := from(ks.block(block), ks.refKey(first.in(block))), 0
+			if !next.IsZero() {
+				keys.To = ks.refKey(next)
+			}
+			for key, value := range s.index.Walk(keys) {
+				if seen++; seen > orderPage {
+					next = refOf(key)
+					break
+				} else if counts(value) {
+					refs = append(refs, refOf(key))
+				}
 			}
 		}
-		return orders, nil
+		if !below.After(sum.hidden) {
+			walk(hidingSpace, lowest, func(value []byte) bool {
+				var h hiding
+				return s.decode(value, &h) && !below.After(h.below)
+			})
+		}
+		if sum.deleteStands(sum.deleted) && !lowest.above(sum.deleted) {
+			walk(revisionSpace, highest(lowest, sum.live), func([]byte) bool { return true })
+		}
+		slices.SortFunc(refs, func(a, b proof.Ref) int { return placeOf(a).compare(placeOf(b)) })
+		for _, ref := range slices.Compact(refs) {
+			if next.IsZero() || placeOf(next).above(placeOf(ref)) {
+				page = append(page, Candidate{ref, sum.deleteStands(placeOf(ref)), s.stampedAt(s.row(revisionSpace, ref))})
+			}
+		}
+		return page, nil
 	})
+	return page, next, err
+}
+
+// stampedAt returns the date of a revision's timely stamp, or zero.
+func (s *Store) stampedAt(r row) proof.Time {
+	if !r.stamped || r.anchor == 0 {
+		return 0
+	}
+	return s.provenSource(r).stampAnchor.Epoch.Time
 }
 
 // ordersInARow bounds the orders and tombstones that follow each other where there is no room. Each repeats its block's content.

@@ -17,17 +17,10 @@ func (s *Store) Past(block proof.BlockID) (orders, content bool) {
 		return true, true
 	}
 	content = slices.ContainsFunc(revisions[1:], func(e Entry) bool { return e.Size > 0 })
-	for i := 0; i < len(revisions) && revisions[i].Size == 0; i++ {
-		if p, err := s.Proposal(revisions[i].Ref); err != nil || p.OrdersDelete() {
-			return true, content
-		} else if !p.Deleted || p.Cancels {
-			break
-		}
-	}
 	erased, err := view(s, func() (proof.Revision, error) { return s.head(block).keepFrom, nil })
 	if err != nil || erased.Term == 0 {
 		erased = proof.Revision{Seq: 1} // a sweep's fence hides what is below this, which is nothing
 	}
-	hiding, err := s.Hiding(block, erased.Next())
-	return err != nil || len(hiding) > 0, content
+	hidden, deleted, err := s.ordered(block)
+	return err != nil || !deleted.IsZero() || hidden.After(erased), content
 }

@@ -161,6 +161,7 @@ func (r *proofRecord) apply(s *Store, at seglog.Place) {
 	if proven {
 		s.setRevision(&h, ref, old, next)
 	} else {
+		s.summarizeAdded(&h, ref, &p.Change)
 		s.noteName(&h, ref.Block, p.Name)
 		s.setRevision(&h, ref, row{}, next)
 		s.setPending(&h, ref, old, row{})

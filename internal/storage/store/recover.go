@@ -95,6 +95,7 @@ func (s *Store) forgetFailedRead() {
 func (s *Store) emptyCaches() {
 	s.heads, s.tops = recent.New[proof.BlockID, *head](cachedHeads), newTops()
 	s.shared = recent.New[sharedID, *sharedValue](cachedShared)
+	s.summaries = recent.New[proof.BlockID, summary](cachedSummaries)
 }
 
 // reload is load for a store that is in use. If it fails, Maintain tries again.

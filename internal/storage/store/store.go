@@ -202,6 +202,8 @@ type Store struct {
 	filter *bloomFilter
 	shared *recent.Map[sharedID, *sharedValue]
 
+	summaries *recent.Map[proof.BlockID, summary]
+
 	erased     atomic.Bool                      // some segment may have pruned bytes
 	halfPruned map[proof.BlockID]proof.Revision // as the halfPrunedNotes say
 }

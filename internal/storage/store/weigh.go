@@ -29,19 +29,13 @@ func (s *Store) weightOf(ks keyspace, value []byte) int64 {
 	return Weight(r.size)
 }
 
-// orderedBelow returns the revision below which a block is to be erased, by orders that have not been cancelled. In any doubt, it is a lower one.
-func (s *Store) orderedBelow(block proof.BlockID, h *head) (below proof.Revision) {
-	if h.row.exists() && h.row.size == 0 {
-		if p, err := (source{row: h.row, proven: true, log: s.log}).proposal(); err == nil && p.OrdersDelete() {
-			return h.newest.Revision
-		}
+// orderedBelow returns the revision below which a block is to be erased, by orders that stand. In any doubt, it is a lower one.
+func (s *Store) orderedBelow(block proof.BlockID) proof.Revision {
+	hidden, deleted, _ := s.ordered(block)
+	if deleted.After(hidden) {
+		return deleted
 	}
-	for _, hidden := range s.standing(hidingSpace.block(block)) {
-		if hidden.After(below) {
-			below = hidden
-		}
-	}
-	return below
+	return hidden
 }
 
 func (s *Store) weigh(weights, waiting map[proof.Key]int64, ks keyspace, prefix proof.Prefix) error {
@@ -50,7 +44,7 @@ func (s *Store) weigh(weights, waiting map[proof.Key]int64, ks keyspace, prefix 
 		ref        proof.Ref
 		collection proof.Key
 		weight     int64
-		waits      bool
+		older      bool // than its block's newest revision
 	}
 	var ordered proof.Ref // the last block that had older revisions, and its orderedBelow
 	for keys := ks.within(prefix); ; {
@@ -59,11 +53,7 @@ func (s *Store) weigh(weights, waiting map[proof.Key]int64, ks keyspace, prefix 
 				ref := refOf(key)
 				var h head
 				s.decode(s.index.Get(headSpace.key(ref.Block[:])), &h) // past the cache, which is for readers
-				older := waiting != nil && h.newest.Revision.After(ref.Revision)
-				if older && ordered.Block != ref.Block {
-					ordered = proof.Ref{Block: ref.Block, Revision: s.orderedBelow(ref.Block, &h)}
-				}
-				items = append(items, item{ref, h.collection, s.weightOf(ks, value), older && ordered.Revision.After(ref.Revision)})
+				items = append(items, item{ref, h.collection, s.weightOf(ks, value), waiting != nil && h.newest.Revision.After(ref.Revision)})
 				if len(items) == page {
 					break
 				}
@@ -71,7 +61,10 @@ func (s *Store) weigh(weights, waiting map[proof.Key]int64, ks keyspace, prefix 
 			return items, nil
 		})
 		for _, it := range items {
-			if tally(weights, it.collection, it.weight); it.waits {
+			if it.older && ordered.Block != it.ref.Block {
+				ordered = proof.Ref{Block: it.ref.Block, Revision: s.orderedBelow(it.ref.Block)}
+			}
+			if tally(weights, it.collection, it.weight); it.older && ordered.Revision.After(it.ref.Revision) {
 				tally(waiting, it.collection, it.weight)
 			}
 		}

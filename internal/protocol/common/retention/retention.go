@@ -40,21 +40,29 @@ func Standing(history []proof.Verified) (orders []Order) {
 	deleted := true
 	for _, v := range history {
 		p := &v.Proof().Proposal
-		o := Order{Revision: p.Revision, Writer: p.Writer(), Disowned: IsDisowned(p.ID)}
+		var stamped proof.Time
 		if v.Stamped() {
-			o.Stamped = v.Proof().Stamp.Anchor.Epoch.Time
+			stamped = v.Proof().Stamp.Anchor.Epoch.Time
 		}
-		if deleted = deleted && p.Deleted; deleted && p.OrdersDelete() {
-			o.Below = p.Revision.Next()
-			orders = append(orders, o)
-		}
-		if !p.HideBelow.IsZero() {
-			o.Below, o.Hides = p.HideBelow, true
-			orders = append(orders, o)
-		}
+		deleted = deleted && p.Deleted
+		orders = append(orders, Carried(p, stamped, deleted)...)
 		if p.Cancels {
 			break
 		}
+	}
+	return orders
+}
+
+// Carried returns the orders in one revision that has not been cancelled. Deleted says that it and all above it are tombstones.
+func Carried(p *proof.Proposal, stamped proof.Time, deleted bool) (orders []Order) {
+	o := Order{Revision: p.Revision, Writer: p.Writer(), Stamped: stamped, Disowned: IsDisowned(p.ID)}
+	if deleted && p.OrdersDelete() {
+		o.Below = p.Revision.Next()
+		orders = append(orders, o)
+	}
+	if !p.HideBelow.IsZero() {
+		o.Below, o.Hides = p.HideBelow, true
+		orders = append(orders, o)
 	}
 	return orders
 }
@@ -130,10 +138,13 @@ func (r Rules) Exempt(writer proof.Key) bool {
 
 // Erasable returns the revision below which a block's orders allow it to be erased now.
 func (r Rules) Erasable(name string, orders []Order) proof.Revision {
-	return Reach(orders, func(o Order) bool {
-		due, dated := r.Due(o)
-		return (r.Period() == 0 || dated && due <= r.Date && !r.PutOff) && !r.Void(name, o)
-	})
+	return Reach(orders, func(o Order) bool { return r.HasWaited(o.Stamped) && !r.Void(name, o) })
+}
+
+// HasWaited reports whether an order with some stamp, or with none, has stood for the retention.
+func (r Rules) HasWaited(stamped proof.Time) bool {
+	due, dated := r.Due(Order{Stamped: stamped})
+	return r.Period() == 0 || dated && due <= r.Date && !r.PutOff
 }
 
 // Check says why a member may not vote for a change by a writer of the collection. It calls standing only for one that erases.

@@ -85,11 +85,15 @@ type Peer struct {
 	config  Config
 	finder  *quorum.Client
 	weights quota.Tracker
+	orders  *orderFinder
 }
 
 // New makes the parts, each of which calls on the others.
 func New(c Config) *Peer {
 	p, id := &Peer{config: c}, c.Identity.Key()
+	p.orders = newOrderFinder(c.Store, c.Uptime, func(shown *proof.Proof) (proof.Verified, error) {
+		return c.Verifier.Verify(shown, p.Agent.LedgerDate())
+	})
 	p.weights.Uptime = c.Uptime
 	p.weights.Open = func(seat proof.Prefix) bool {
 		standing, _ := p.Member.Standing(seat.First())

@@ -17,7 +17,7 @@ func (p *Peer) mayWrite(bid *proof.Bid, change *proof.Change) error {
 		return err
 	}
 	rules := p.Agent.Rules(c)
-	err = rules.Check(bid, change, func() ([]retention.Order, error) { return p.standing(bid.Block(), change.KeepFrom) })
+	err = rules.Check(bid, change, func() ([]retention.Order, error) { return p.orders.allowing(rules, bid, change.KeepFrom) })
 	if err != nil || change == nil || c.QuotaBytes == 0 {
 		return err
 	}
