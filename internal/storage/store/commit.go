@@ -29,7 +29,7 @@ const (
 	// While no file can be made, the last segment may grow to so many times its size, or that of the largest block.
 	// Each use stops in time to leave room for the next, since those are what brings files back.
 	overrunToCarry   = 2 // for handovers and notes
-	overrunToFree    = 3 // for removals and orders to prune
+	overrunToFree    = 3 // for removals and erasures, and half a step less for orders
 	overrunAfterFree = 4 // for handovers and notes that have yet to write a segment's worth, since those others came first
 	overrunToCompact = 5
 
@@ -48,8 +48,8 @@ type writer struct {
 	free         int64      // on the disk as last measured, whatever MaxBytes allows
 	carrying     bool       // the change under way may use the headroom
 	carried      int64      // bytes of that which are used
-	relieving    bool       // the change under way makes room, and may use the reserve
-	relieved     int64      // bytes so written since compaction last freed any
+	relief       relief     // how much of the reserve the change under way may use
+	relieved     int64      // bytes of that which orders and erasures have written since compaction last freed any
 	noted        allowances // carried and relieved, as the log has them
 	refused      error      // why the disk last failed a write, until it is seen to take them again
 	skipTo       uint32     // the next segment must have a number above this
@@ -216,6 +216,9 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 	if err := s.checkRoom(int64(len(body)), reserve); err != nil {
 		return err
 	}
+	if w.relief >= toOrder {
+		s.spareFor(int64(len(body)))
+	}
 	if s.ID() != s.SavedID() { // before the mark can move
 		if err := s.writeLayout(); err != nil {
 			return err
@@ -238,7 +241,7 @@ func (s *Store) commit(r record, body []byte, reserve int64) error {
 	return s.append(r, body)
 }
 
-func (w *writer) frees(kind seglog.Kind) bool { return w.relieving || kind == kindRemove }
+func (w *writer) frees(kind seglog.Kind) bool { return w.relief >= toOrder || kind == kindRemove }
 
 // overruns reports whether a record can go into the last segment since the disk makes no new file.
 // Those can that a store takes when it is short of bytes: what frees something, what a handover brings, and notes.
@@ -247,7 +250,9 @@ func (s *Store) overruns(kind seglog.Kind, rollFailure error) bool {
 	var limit int64
 	switch {
 	case w.frees(kind):
-		limit = w.overrunBytes(overrunToFree)
+		if limit = w.overrunBytes(overrunToFree); w.relief == toOrder { // its stamp and its erasure are to follow
+			limit -= (limit - w.overrunBytes(overrunToCarry)) / 2
+		}
 	case w.carrying, kind == kindNote:
 		limit = w.overrunBytes(overrunToCarry)
 		if w.overran < w.overrunBytes(1) {
@@ -268,11 +273,11 @@ func (s *Store) checkRoom(size, reserve int64) error {
 			return err
 		}
 	}
-	// Both allowances end short of the disk's own limit, which leaves the rest for compaction.
+	// The allowances end short of the disk's own limit, which leaves the rest for compaction.
 	switch {
 	case w.room >= size+reserve:
 	case w.carrying && w.carried < headroomBytes && w.free >= size+w.segmentBytes:
-	case w.relieving && (size == 0 || w.relieved < headroomBytes) && w.free >= size+w.segmentBytes/2:
+	case s.relieves(size):
 	default:
 		return ErrFull
 	}

@@ -84,16 +84,19 @@ func (s *Store) plan(erased map[uint32]bool, now time.Time) error {
 	slices.SortStableFunc(candidates, func(a, b seglog.Position) int { return cmp.Compare(live[a.Segment], live[b.Segment]) })
 	// With room to spare, wait until a segment frees as much as must be copied.
 	cramped := w.room < 2*w.segmentBytes+w.reserveFor(nil)+proof.MaxBlockBytes
-	// Nothing is freed until the index has been saved, so leave half of the room for that.
+	// Nothing is freed until the index has been saved, so leave half of the room for that. The first victim need only fit.
 	c, room := new(compaction), w.room/2
 	for _, end := range candidates {
 		n := live[end.Segment]
-		if len(c.victims) < maxVictims && (cramped || garbage(end) >= n || erased[end.Segment]) && (n == 0 || n < room || s.overLimit(c)) {
+		if len(c.victims) < maxVictims && (cramped || garbage(end) >= n || erased[end.Segment]) && (n == 0 || n < room || len(c.victims) == 0 && s.canMove(n)) {
 			c.victims, room = append(c.victims, end.Segment), room-n
 		}
 	}
 	if len(c.victims) == 0 {
 		return nil
+	}
+	if n := live[c.victims[0]]; n > 0 {
+		s.spareFor(n)
 	}
 	if len(erased) > 0 {
 		s.restAfterPurge(now, w.room/2-room)
@@ -152,11 +155,11 @@ func (s *Store) stepOf(c *compaction, f func() error) error {
 	})
 }
 
-// overLimit reports whether c needs a first victim whatever the room, because
-// only MaxBytes is in the way and compaction is the way back under it.
-func (s *Store) overLimit(c *compaction) bool {
-	free, _, err := s.medium.Space()
-	return len(c.victims) == 0 && err == nil && free > 2*max(usualSegmentBytes, s.writer.segmentBytes)
+// canMove reports whether the disk and the spare have room for so many live bytes, and for the index that must then be saved.
+// MaxBytes plays no part, since compaction is the way back under it.
+func (s *Store) canMove(live int64) bool {
+	changed := int64(float64(live) * float64(s.index.SavedBytes()) / float64(max(s.log.Bytes(), 1)))
+	return live+changed+int64(s.index.UnsavedBytes())+leastFreeBytes <= s.writer.free+s.spareBytes()
 }
 
 // sweep moves what the next page of the index has in c's victims.

@@ -154,7 +154,9 @@ func (s *Store) Admits(block proof.BlockID, ch *proof.Change) error {
 }
 
 // ReserveAdmits is Admits for [Store.AddToReserve].
-func (s *Store) ReserveAdmits(ch *proof.Change) error { return s.admits(ch, s.relieve) }
+func (s *Store) ReserveAdmits(ch *proof.Change) error {
+	return s.admits(ch, func(fits func() error) error { return s.relieve(reliefFor(ch), fits) })
+}
 
 func (s *Store) admits(ch *proof.Change, try func(fits func() error) error) error {
 	if s.roomy.Load() {
@@ -180,7 +182,9 @@ func (s *Store) admits(ch *proof.Change, try func(fits func() error) error) erro
 
 // AddToReserve is AddPending for a change that the caller wants treated as one that makes room. The caller must bound those.
 func (s *Store) AddToReserve(p *proof.Proposal, bytes []byte) error {
-	return s.addPending(func(f func() error) error { return s.update(func() error { return s.relieve(f) }) }, p, bytes)
+	return s.addPending(func(f func() error) error {
+		return s.update(func() error { return s.relieve(reliefFor(&p.Change), f) })
+	}, p, bytes)
 }
 
 // orToMakeRoom runs f, which writes a change. If that finds the store full, and the change makes room, it runs f again with leave to use the reserve.
@@ -192,14 +196,5 @@ func (s *Store) orToMakeRoom(block proof.BlockID, ch *proof.Change, f func() err
 	if makes, failure := s.makesRoom(block, ch); !makes {
 		return cmp.Or(failure, err)
 	}
-	return s.relieve(f)
-}
-
-// relieve runs f with leave to use the reserve, and to pass MaxBytes.
-func (s *Store) relieve(f func() error) error {
-	w, before := &s.writer, s.writer.unsaved
-	w.relieving = true
-	defer s.noteAllowances(unnotedBytes)
-	defer func() { w.relieving, w.relieved = false, w.relieved+w.unsaved-before }()
-	return f()
+	return s.relieve(reliefFor(ch), f)
 }

@@ -41,11 +41,14 @@ func (s *Store) tendSpare(now time.Time) {
 func (s *Store) giveUpSpare() bool { return s.spareBytes() > 0 && s.medium.SetSpare(0) == nil }
 
 // MakeRoomToRemove gives up the spare if the disk has next to no room. It is for a caller that has notes to write before it may remove a copy.
-func (s *Store) MakeRoomToRemove() {
+func (s *Store) MakeRoomToRemove() { s.spareFor(0) }
+
+// spareFor gives up the spare if so many bytes would leave the disk next to no room.
+func (s *Store) spareFor(bytes int64) {
 	if s.spareBytes() == 0 {
 		return
 	}
-	if free, _, err := s.medium.Space(); err == nil && free < leastSpareBytes {
+	if free, _, err := s.medium.Space(); err == nil && free < bytes+leastSpareBytes {
 		s.giveUpSpare()
 	}
 }

@@ -132,7 +132,9 @@ func (s *Store) fitProof(v proof.Verified, given []byte) error {
 	switch h := s.head(ref.Block); {
 	case !errors.Is(err, ErrFull):
 	case h != noHead && ch.KeepFrom.After(h.keepFrom), s.pending(ref).held(): // it empties the store, or finishes a vote
-		return s.relieve(bare)
+		return s.relieve(reliefFor(ch), bare)
+	case len(given) == 0 && v.Stamped() && s.revision(ref).exists() && !s.revision(ref).stamped:
+		return s.orToStamp(ref, bare)
 	case len(bytes) > len(given):
 		return bare()
 	}
@@ -252,11 +254,13 @@ func (s *Store) SetStamp(ref proof.Ref, stamp *proof.Stamp) error {
 		if !inTime && !p.Charter.Closes {
 			return s.markUnanchored(ref)
 		}
-		anchor, err := s.internStamp(&p.Charter.Charter, stamp, s.writer.reserveFor(nil))
-		if err != nil {
-			return err
-		}
-		return s.amend(ref, standing{anchor: anchor, path: stamp.Path, stamped: inTime, unanchored: !inTime})
+		return s.orToStamp(ref, func() error {
+			anchor, err := s.internStamp(&p.Charter.Charter, stamp, s.writer.reserveFor(nil))
+			if err != nil {
+				return err
+			}
+			return s.amend(ref, standing{anchor: anchor, path: stamp.Path, stamped: inTime, unanchored: !inTime})
+		})
 	})
 }
 
@@ -273,7 +277,7 @@ func (s *Store) markUnanchored(ref proof.Ref) error {
 	case !r.unstamped():
 		return nil
 	}
-	return s.amend(ref, standing{unanchored: true})
+	return s.orToStamp(ref, func() error { return s.amend(ref, standing{unanchored: true}) })
 }
 
 func (s *Store) amend(ref proof.Ref, st standing) error {

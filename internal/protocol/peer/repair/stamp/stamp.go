@@ -96,20 +96,28 @@ func (r *Stamper) stampAll(link rpc.Link, batch []undated) error {
 		return errors.Join(fmt.Errorf("stamp a batch: %w", err), r.noteExpired(batch))
 	}
 	var closed []proof.Ref
+	var full error // a store that has no room for one stamp may have some for that of an order, which is what makes room
+	keep := func(ref proof.Ref, stamp *proof.Stamp, inTime bool) error {
+		err := r.setStamp(ref, stamp, inTime)
+		if errors.Is(err, store.ErrFull) {
+			full, err = err, nil
+		}
+		return err
+	}
 	late := make(map[proof.Ref]*proof.Stamp)
 	for i, u := range batch {
 		if stamp := &stamps[i]; u.charter.Closes && !stamp.InTime(&u.charter) {
 			closed, late[u.ref] = append(closed, u.ref), stamp
-		} else if err := r.setStamp(u.ref, stamp, stamp.InTime(&u.charter)); err != nil {
+		} else if err := keep(u.ref, stamp, stamp.InTime(&u.charter)); err != nil {
 			return err
 		}
 	}
 	for _, ref := range r.borrowStamps(link, closed) {
-		if err := r.setStamp(ref, late[ref], false); err != nil {
+		if err := keep(ref, late[ref], false); err != nil {
 			return err
 		}
 	}
-	return r.Store.Sync()
+	return errors.Join(full, r.Store.Sync())
 }
 
 func (r *Stamper) setStamp(ref proof.Ref, stamp *proof.Stamp, inTime bool) error {
