@@ -21,6 +21,8 @@ type KeptError struct {
 	Paths []string // in order
 	// Unknown says why some revision could not be read, if that is so. It may have them.
 	Unknown error
+
+	unread int // how many of them could not be read themselves
 }
 
 // keptNamed is how many paths the text of a KeptError has.
@@ -30,6 +32,8 @@ func (e *KeptError) Error() string {
 	text := fmt.Sprintf("%d files are kept as they were, since no revision has their bytes at their paths", len(e.Paths))
 	if e.Unknown != nil {
 		text = fmt.Sprintf("%d files are kept as they were, since it is not known whether a revision has their bytes (%v)", len(e.Paths), e.Unknown)
+	} else if e.unread > 0 {
+		text = fmt.Sprintf("%d files are kept as they were, since they are not known to be in any revision; %d of them could not be read", len(e.Paths), e.unread)
 	}
 	for _, at := range e.Paths[:min(len(e.Paths), keptNamed)] {
 		text += fmt.Sprintf("\nkept %q", at)
@@ -64,7 +68,27 @@ func (r *restorer) localOf(at string, info fs.FileInfo) *local {
 	if info.IsDir() {
 		return &local{at: at, info: info}
 	}
-	return &local{at, info, likenessAt(r.root, at, info)}
+	defer r.letRead(at)()
+	l := &local{at, info, likenessAt(r.root, at, info)}
+	if l.like == unreadable && (info.Mode().IsRegular() || info.Mode().Type() == fs.ModeSymlink) {
+		r.noteUnread(at)
+	}
+	return l
+}
+
+// noteUnread remembers that a file could not be compared. If it is kept, it is not known to have been edited.
+func (r *restorer) noteUnread(at string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unread[at] = true
+}
+
+// mayLackSome reports whether a file that is kept in an entry's place may merely be old.
+func (r *restorer) mayLackSome() bool {
+	return r.kept.Unknown != nil || slices.ContainsFunc(r.kept.Paths, func(at string) bool {
+		_, stored := r.stored[keyOf(at)]
+		return r.unread[at] && (stored || !r.Sync)
+	})
 }
 
 // isIn reports whether an entry of a folder is the same as a local.
@@ -74,12 +98,15 @@ func (r *restorer) isIn(f *Folder, e Entry, l *local) bool {
 	} else if e.Kind != File || e.hasDigest() {
 		return l.like == likenessOf(e)
 	}
-	file, _, err := openFile(r.root, l.at)
-	if err != nil {
-		return false
+	var same bool
+	file, err := r.open(l.at)
+	if err == nil {
+		defer file.Close()
+		same, err = f.source(r.network).matches(e, file)
 	}
-	defer file.Close()
-	same, _ := f.source(r.network).matches(e, file)
+	if err != nil && l.info.Mode().IsRegular() {
+		r.noteUnread(l.at)
+	}
 	return same
 }
 
@@ -125,6 +152,9 @@ func (r *restorer) isWorthFetching(e Entry) bool {
 func (r *restorer) keep(at string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.unread[at] {
+		r.kept.unread++
+	}
 	r.kept.Paths = append(r.kept.Paths, at)
 }
 
