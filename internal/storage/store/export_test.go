@@ -92,3 +92,8 @@ func SegmentsFor(capacity int64) (segments int, listable bool) {
 
 // Roll begins another segment.
 func (s *Store) Roll() error { return s.update(s.roll) }
+
+// BeginSummary takes one step of the walk through a block's orders, as a reader does before it lets writers in.
+func (s *Store) BeginSummary(block proof.BlockID) {
+	_, _ = s.advance(block, new(summary), (*summary).knowsHidden)
+}
