@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** A log has every revision that any member can prove, since a lone holder may have the last copy. Nothing tells that from a proof that no quorum has acknowledged: a certificate can be lost too.
 
-**Fix.** None yet. Honest members no longer store a proof that they have passed over when a writer or a reader brings it, so it takes a liar, or a member that had it first.
+**Fix.** None yet. Members turn away a proof that they have passed over if it comes without its bytes, as it mostly does from its writer. A whole copy or a tombstone is kept. At first those were turned away too, which refused a lone holder's copy, and failed a test on real processes.
 
 **Cost.** None.
 

@@ -160,8 +160,12 @@ func TestAnAttemptIsNotSavedOnceItsWriteHasBeenSignedAgain(t *testing.T) {
 	}
 	c.sleep(time.Second)
 	for seat, m := range c.members {
-		if reply := m.Handle(proof.Key{}, held); !rpc.Is[*wire.Outbid](reply) || c.holders(held.Proof.Proposal.Ref()) > 0 {
-			t.Errorf("seat %d has taken the first attempt: %T", seat, reply)
+		bare := &wire.Publish{Copy: wire.Copy{Proof: held.Proof}}
+		if reply := m.Handle(proof.Key{}, bare); !rpc.Is[*wire.Outbid](reply) || c.holders(held.Proof.Proposal.Ref()) > seat {
+			t.Errorf("seat %d has taken the first attempt's proof: %T", seat, reply)
+		}
+		if ack, ok := m.Handle(proof.Key{}, held).(*wire.Ack); !ok || ack.Signature != (proof.Signature{}) || c.holders(held.Proof.Proposal.Ref()) != seat+1 {
+			t.Errorf("seat %d was to keep a whole copy, and not to sign for it: %+v", seat, ack)
 		}
 	}
 }
