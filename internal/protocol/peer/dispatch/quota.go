@@ -54,12 +54,12 @@ func (p *Peer) weigh(task rpc.Task) {
 	}
 }
 
-// restFromWeighing sleeps for at least a heartbeat. It cuts a longer rest short once the store has
-// lost a tenth of what it held at the last weighing, since an owner is then waiting for the room.
+// restFromWeighing sleeps for at least a heartbeat. It cuts a longer rest short once a collection has changed by enough to matter to its quota,
+// or the store has lost a tenth of what it held at the last weighing, since an owner is then waiting for the room.
 func (p *Peer) restFromWeighing(task rpc.Task, rest time.Duration, held int64) {
 	beat := p.config.Verifier.Genesis().Timing.Heartbeat.Std()
 	task.Sleep(beat, nil)
-	for rest -= beat; rest > 0 && task.Err() == nil && p.held() >= held-held/10; rest -= beat {
+	for rest -= beat; rest > 0 && task.Err() == nil && p.held() >= held-held/10 && !p.weights.Outdated(p.config.Store, p.Agent.Quota); rest -= beat {
 		task.Sleep(min(rest, beat), nil)
 	}
 }
