@@ -113,12 +113,12 @@ func expand(stored []byte, root, hash proof.Hash) ([]byte, bool) {
 func contentOf(b *client.Block) proof.Hash { return b.Proof.Proposal.Content }
 
 // Chunk returns the plain bytes of a chunk, which must not be changed, having checked them against its hash.
-// It is for callers that follow a folder's index themselves. It does not return one that an order hides.
+// It is for callers that follow a folder's index themselves. It returns one that an order hides too, since a manifest that is not hidden may name it.
 func (a *Archive) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
-	return a.findChunk(ctx, id, a.inHistory, func(int) {})
+	return a.namedChunk(ctx, id)
 }
 
-// namedChunk is Chunk for one that a manifest names. Whoever may read the manifest may read that, whatever orders it has.
+// namedChunk returns a chunk that a manifest names. Whoever may read the manifest may read that, whatever orders it has.
 func (a *Archive) namedChunk(ctx context.Context, id ChunkID) ([]byte, error) {
 	return a.chunk(ctx, id, func(int) {})
 }
@@ -127,7 +127,7 @@ func (a *Archive) namedChunk(ctx context.Context, id ChunkID) ([]byte, error) {
 type look func(ctx context.Context, name string, hash proof.Hash, progress func(int)) (*client.Block, []byte, error)
 
 // search makes one attempt at a chunk, under all its names.
-func (a *Archive) search(ctx context.Context, id ChunkID, inHistory look, progress func(bytes int)) ([]byte, error) {
+func (a *Archive) search(ctx context.Context, id ChunkID, progress func(bytes int)) ([]byte, error) {
 	inAnyName := func(look look) ([]byte, error) {
 		plain, _, err := hedge(ctx, &a.reads, id.names(), func(ctx context.Context, _ int, name string, alive func()) ([]byte, error) {
 			_, plain, err := look(ctx, name, id.Hash, func(bytes int) { alive(); progress(bytes) })
@@ -144,7 +144,7 @@ func (a *Archive) search(ctx context.Context, id ChunkID, inHistory look, progre
 	if !errors.Is(err, client.ErrAbsent) && !(errors.Is(err, client.ErrRefused) && covered.Load()) {
 		return plain, err
 	}
-	plain, older := inAnyName(inHistory)
+	plain, older := inAnyName(a.inHistory)
 	if errors.Is(older, client.ErrAbsent) && errors.Is(older, client.ErrGap) && !errors.Is(err, client.ErrGap) {
 		return nil, fmt.Errorf("%w; %w", err, client.ErrGap)
 	} else if errors.Is(older, client.ErrAbsent) {
@@ -153,14 +153,10 @@ func (a *Archive) search(ctx context.Context, id ChunkID, inHistory look, progre
 	return plain, older
 }
 
-func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int)) ([]byte, error) {
-	return a.findChunk(ctx, id, a.inWholeHistory, progress)
-}
-
-func (a *Archive) findChunk(ctx context.Context, id ChunkID, inHistory look, progress func(bytes int)) (plain []byte, err error) {
+func (a *Archive) chunk(ctx context.Context, id ChunkID, progress func(bytes int)) (plain []byte, err error) {
 	// Readers share an attempt, and each decides for itself whether to make another.
 	err = a.persist(ctx, func() (err error) {
-		plain, err = a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() ([]byte, error) { return a.search(ctx, id, inHistory, progress) })
+		plain, err = a.Cache.load(ctx, cacheKey{a.chunks.Collection(), id}, func() ([]byte, error) { return a.search(ctx, id, progress) })
 		return err
 	})
 	// Not ErrAbsent: the folder is there, and a part of it cannot be had.
@@ -196,18 +192,9 @@ func (a *Archive) inRevision(ctx context.Context, name string, hash proof.Hash, 
 	return nil, nil, errOtherRevision
 }
 
-// inHistory is inNewest for any revision. A writer can put something else under
+// inHistory is inNewest for any revision, hidden or not. A writer can put something else under
 // a chunk's name, but that only adds a revision: the chunk is still there.
 func (a *Archive) inHistory(ctx context.Context, name string, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
-	history, err := a.log(ctx, a.chunks, name)
-	if err != nil {
-		return nil, nil, err
-	}
-	return a.among(ctx, name, history, hash, progress)
-}
-
-// inWholeHistory is inHistory, with the revisions that are hidden.
-func (a *Archive) inWholeHistory(ctx context.Context, name string, hash proof.Hash, progress func(bytes int)) (*client.Block, []byte, error) {
 	history, err := a.wholeLog(ctx, name)
 	if err != nil {
 		return nil, nil, err

@@ -109,7 +109,7 @@ func (g *gateway) chunk(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	ctx, _ := archive.Hurry(r.Context())
-	data, err := a.NamedChunk(ctx, id)
+	data, err := a.Chunk(ctx, id)
 	if err != nil {
 		return err
 	}

@@ -196,7 +196,7 @@ func (g *gateway) locate(ctx context.Context, a *archive.Archive, segments []str
 var errSameNumber = errors.New(`two folders with nested names have this path in a revision of this number; write the one that you mean with ` + wideSlash + ` for each slash in its name, or ask the reading room`)
 
 // mayBeShared reports whether folders are likely to have a revision's number in common. As a rule it is a clock's reading
-// in microseconds. A low one is a count from 1, which a writer whose clock is behind may have given to all its blocks.
+// in microseconds. A low one may be a count from 1, which earlier releases gave to all the blocks of a writer whose clock was behind.
 func mayBeShared(r proof.Revision) bool { return !r.IsZero() && r.Seq < 1<<16 }
 
 // checkOnlyOne returns p, to which the i'th split has led, unless a longer name has something else at that address.
