@@ -19,10 +19,11 @@ import (
 type firewall struct {
 	contact proof.Contact
 	longest atomic.Int64
+	oneWay  atomic.Bool // the limit is only for replies
 }
 
-func newFirewall(t *testing.T) *firewall {
-	s := server(t, rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { return new(wire.Done) }))
+func newFirewall(t *testing.T, reply wire.Message) *firewall {
+	s := server(t, rpc.HandlerFunc(func(proof.Key, wire.Message) wire.Message { return reply }))
 	f := &firewall{contact: proof.Contact{ID: s.self, Addrs: reserved(t)}}
 	f.longest.Store(1 << 16)
 	inside, _ := datagramAddr(s.Addrs())
@@ -38,7 +39,7 @@ func newFirewall(t *testing.T) *firewall {
 			switch size, from, err := udp.ReadFromUDPAddrPort(packet); {
 			case err != nil:
 				return
-			case int64(size) > f.longest.Load():
+			case int64(size) > f.longest.Load() && (from == inside || !f.oneWay.Load()):
 			case from == inside:
 				udp.WriteToUDPAddrPort(packet[:size], caller)
 			default:
@@ -71,7 +72,7 @@ func TestANodeThatLosesUDPIsReachedByStreamWhileOthersAnswer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, other, c := newFirewall(t), server(t, library), start(t, Config{Callers: func() int { return 7 }}, nil)
+			f, other, c := newFirewall(t, new(wire.Done)), server(t, library), start(t, Config{Callers: func() int { return 7 }}, nil)
 			call := func() {
 				t.Helper()
 				must(t, (<-begin(c, f.contact, test.request, 10*time.Second)).Err)
@@ -99,5 +100,26 @@ func TestANodeThatLosesUDPIsReachedByStreamWhileOthersAnswer(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestACohortIsReachedByStreamIfOnlyFullRepliesAreDropped(t *testing.T) {
+	slow.EvenIfShort(t)
+	t.Parallel()
+	c := start(t, Config{}, nil)
+	var cohort []*firewall
+	for range 7 {
+		f := newFirewall(t, &wire.Bytes{Bytes: content[:900]})
+		f.oneWay.Store(true)
+		must(t, (<-begin(c, f.contact, new(wire.Query), patience)).Err)
+		f.longest.Store(800)
+		cohort = append(cohort, f)
+	}
+	var answers []<-chan rpc.Answer
+	for _, f := range cohort {
+		answers = append(answers, begin(c, f.contact, new(wire.Query), 10*time.Second))
+	}
+	for _, a := range answers {
+		must(t, (<-a).Err)
 	}
 }

@@ -279,10 +279,13 @@ func (c *Client) answered(packet []byte, more bool, now time.Time) effects {
 		p.state = up
 	}
 	p.heard, p.cookie = now, a.cookie
+	if call.check { // its answer is short, and so does not show that replies get through to us
+		return c.end(call, nil, nil)
+	}
 	if c.noteHeard(now); !p.common {
 		c.witness = p
 	}
-	if !call.answered && !call.check {
+	if !call.answered {
 		c.time(call, a.kind == wait, now)
 	}
 	switch {

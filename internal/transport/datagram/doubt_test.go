@@ -80,6 +80,53 @@ func TestADeadMemberIsDialledSeldomAndKeepsItsPathUntilAStreamIsAnswered(t *test
 	}
 }
 
+func TestAPathIsKeptIfAProbeIsAnsweredWhileItIsTriedByStream(t *testing.T) {
+	slow.EvenIfShort(t)
+	_, to := listen(t, newKeys(), loopback, sized)
+	c := newClient(t)
+	mustGet(t, c, to, 1)
+	p, _ := c.paths.Get(to)
+	c.mu.Lock()
+	p.doubt.tried = true
+	probe := c.probe(p, true, time.Now())
+	c.mu.Unlock()
+	c.apply(probe)
+	for answered := false; !answered; time.Sleep(time.Millisecond) {
+		c.mu.Lock()
+		answered = !p.probing
+		c.mu.Unlock()
+	}
+	c.Reached(to)
+	mustGet(t, c, to, 1)
+}
+
+func TestAShortAnswerDoesNotEndABypass(t *testing.T) {
+	slow.EvenIfShort(t)
+	asked, answer := make(chan struct{}, 1), make(chan struct{})
+	_, to := listen(t, newKeys(), loopback, func(c *Call) {
+		select {
+		case asked <- struct{}{}:
+		default:
+		}
+		<-answer
+		sized(c)
+	})
+	c, done := newClient(t), make(chan struct{})
+	go func() { defer close(done); mustGet(t, c, to, 1) }()
+	<-asked
+	c.mu.Lock()
+	p, _ := c.paths.Get(to)
+	p.state = bypassed
+	c.mu.Unlock()
+	close(answer)
+	<-done
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.state != bypassed {
+		t.Errorf("the path is in state %d", p.state)
+	}
+}
+
 func TestASwampedMemberThatAnswersProbesIsNotDialled(t *testing.T) {
 	slow.EvenIfShort(t)
 	t.Parallel()
