@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** The query fails with that error.
 
-**Test.** None. The index must fail between two reads of one query, and the stores of the tests cannot be made to.
+**Test.** None has been written. The index must fail between two reads of one query.
