@@ -27,6 +27,9 @@ type consensus struct {
 	serials uint64
 
 	deafUntil time.Duration // members' word that they are ready does not reach the ledger
+
+	switchedOff bool          // all stewards are, so the running time stands still
+	off         time.Duration // for how long they have been, in all
 }
 
 type block struct {
@@ -57,15 +60,22 @@ func (c *consensus) attest(steward proof.Secret, body record.Body) {
 	c.submit(record.SignSerial(c.genesis.Network, steward, c.serials, body))
 }
 
+// ran returns the true time, less that in which the stewards were switched off.
+func (c *consensus) ran() time.Duration { return c.now - c.off }
+
 func (c *consensus) round() {
 	c.after(blockEvery, c.round)
+	if c.switchedOff {
+		c.off += blockEvery
+		return
+	}
 	var present []*steward
 	for _, s := range c.stewards {
 		if s.takesPart() {
 			present = append(present, s)
 		}
 	}
-	now := proof.At(c.origin.Add(c.now))
+	now := proof.At(c.origin.Add(c.ran()))
 	due, ok := c.state.NextDeadline()
 	if len(present) < c.genesis.Stewards.Quorum() || len(c.mempool) == 0 && !c.wanted && !(ok && due <= now) {
 		return

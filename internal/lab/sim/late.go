@@ -25,7 +25,7 @@ func (l *heldLink) Ask(to proof.Contact, request wire.Message, timeout time.Dura
 
 // mayHold returns the link for one write, which with some chance is held for long enough for orders to come due.
 func (s *shelf) mayHold(name string) rpc.Link {
-	if name != sweptFolder && name != sweptCopy || !s.chance(0.15) {
+	if name != sweptFolder && name != sweptCopy || !s.chance(0.15) && (s.client != s.judge.deputy || s.chance(0.6)) {
 		return s.t.Link()
 	}
 	return &heldLink{s.t.Link(), func() {
