@@ -25,7 +25,9 @@ func (l *heldLink) Ask(to proof.Contact, request wire.Message, timeout time.Dura
 
 // mayHold returns the link for one write, which with some chance is held for long enough for orders to come due.
 func (s *shelf) mayHold(name string) rpc.Link {
-	if name != sweptFolder && name != sweptCopy || !s.chance(0.15) && (s.client != s.judge.deputy || s.chance(0.6)) {
+	if s.client == s.judge.deputy.client && s.chance(0.6) {
+		return &heldLink{s.t.Link(), s.awaitRevocation}
+	} else if name != sweptFolder && name != sweptCopy || !s.chance(0.15) {
 		return s.t.Link()
 	}
 	return &heldLink{s.t.Link(), func() {
@@ -36,6 +38,52 @@ func (s *shelf) mayHold(name string) rpc.Link {
 		}
 		s.t.sleep(s.upTo(40 * time.Second))
 	}}
+}
+
+// A deafLink is that of a writer that is paused once, when it has asked for votes, and never hears of those.
+type deafLink struct {
+	rpc.Link
+	hold    func()
+	unheard []wire.Message
+}
+
+func (l *deafLink) Ask(to proof.Contact, request wire.Message, timeout time.Duration) {
+	if l.hold != nil && rpc.Is[*wire.Propose](request) {
+		l.unheard = append(l.unheard, request)
+	}
+	l.Link.Ask(to, request, timeout)
+}
+
+func (l *deafLink) Next(until time.Time) (rpc.Answer, bool) {
+	if hold := l.hold; hold != nil && len(l.unheard) > 0 {
+		l.hold = nil
+		hold()
+	}
+	a, ok := l.Link.Next(until)
+	if ok && slices.Contains(l.unheard, a.Request) {
+		a = rpc.NewAnswer(a.From, a.Request, nil, rpc.ErrUnreachable)
+	}
+	return a, ok
+}
+
+// writeUnawares has no condition. While it waits for its votes, a rival finishes it, reads it, and writes over it.
+func (s *shelf) writeUnawares() {
+	const name = "register"
+	write := func(c *client, link rpc.Link, conditional bool) {
+		change, data := s.newChange()
+		change.Conditional, change.Parent = conditional, c.floor(s.block(name))
+		_, _ = c.quorum.Write(link, s.request(name, change, data))
+	}
+	write(s.client, &deafLink{Link: s.t.Link(), hold: func() {
+		rival := s.newClient()
+		rival.spawn(time.Minute, func(t *task) {
+			if t.sleep(s.conditions.delay) && rival.quorum.Finish(t.Link(), s.request(name, proof.Change{}, nil)) == nil && rival.read(t, name) {
+				s.note("written over unawares", s.client)
+				write(rival, t.Link(), true)
+			}
+		})
+		s.t.sleep(s.upTo(30 * s.conditions.delay))
+	}}, false)
 }
 
 // judgeOnce requires that no write is proven again above another whose writer had seen it take effect.

@@ -16,31 +16,45 @@ import (
 // ordersFrom is the last seed of [Sweeps] before any is played by [playOrders].
 const ordersFrom = 1000
 
+// A deputy is the client that writes with the second key.
+type deputy struct {
+	*client
+	busy bool // in a call
+	held bool // in one that has its votes, and has yet to send its proof
+	idle bool // it begins none
+}
+
 // playOrders is [Sweeps] with a second key that deletes and prunes, and is revoked and granted again. The owner cancels in whole,
 // by key and by date. In every other run the stewards are switched off now and then. The retention outlasts a revocation.
 //
 // Package client cannot run here, so the owner calls the shipped steps of a revocation and of a grant itself.
-func playOrders(seed uint64, trace io.Writer) Result {
+//
+// If late is set, a held write goes on only after the next grant. That is off because it shows a bug that is open: see journal/bugs/erasing-7700.md.
+// Once that is fixed, every other revocation should be so.
+func playOrders(seed uint64, trace io.Writer, late bool) Result {
 	w := newWorld(seed, trace)
 	defer w.end()
 	w.retention, w.overloading, w.granting = pick(w, seconds(8), seconds(16)), false, false
 	w.found()
 	w.plan()
 	w.sleepy = true
-	j := &sweepJudge{world: w, until: w.now + 5*turmoil, deputy: w.newClient()}
+	j := &sweepJudge{world: w, until: w.now + 5*turmoil, deputy: deputy{client: w.newClient()}}
 	owner := w.newClient()
 	owner.offset, owner.rate = 0, 1 // its user names dates by this clock
 	j.keepDoing(w.newClient(), 10*time.Second, func(s *shelf) { s.put(sweptFolder) })
 	j.keepDoing(w.newClient(), time.Minute, func(s *shelf) { s.order(sweptFolder) })
-	j.keepDoing(j.deputy, 8*time.Second, func(s *shelf) {
-		if log, _, _ := s.plainLog(sweptFolder); len(log) > 0 {
+	j.keepDoing(j.deputy.client, 8*time.Second, func(s *shelf) {
+		if log, _, _ := s.plainLog(sweptFolder); len(log) > 0 && !j.deputy.idle {
+			j.deputy.busy = true
 			s.deleteOrPrune(sweptFolder, log)
+			j.deputy.busy = false
 		}
 	})
 	j.keepDoing(owner, pick(w, 20*time.Second, 2*time.Minute), func(s *shelf) {
 		s.cancel(sweptFolder, pick(w, choice{by: grantee().Key()}, choice{by: w.keys.Owner.Key()}, choice{since: w.now - w.upTo(min(w.now, 20*time.Second))}))
 	})
-	owner.spawn(0, func(t *task) { (&shelf{owner, t, j}).grantAndRevoke() })
+	owner.spawn(0, func(t *task) { (&shelf{owner, t, j}).grantAndRevoke(late) })
+	j.keepDoing(w.newClient(), time.Minute, (*shelf).writeUnawares)
 	j.keepSweeping(func(*reclaim.Sweep) {})
 	if seed%4 == 3 {
 		w.showClocks()
@@ -51,7 +65,7 @@ func playOrders(seed uint64, trace io.Writer) Result {
 
 // authority returns the key with which this client writes, and its grant unless that is the owner's.
 func (s *shelf) authority() (proof.Secret, *proof.Grant) {
-	if s.client != s.judge.deputy {
+	if s.client != s.judge.deputy.client {
 		return s.keys.Owner, nil
 	}
 	return grantee(), s.secondGrant()
@@ -89,7 +103,7 @@ func (s *shelf) cancel(name string, c choice) {
 }
 
 // grantAndRevoke goes on for the whole run. It repeats each step until that succeeds.
-func (s *shelf) grantAndRevoke() {
+func (s *shelf) grantAndRevoke(late bool) {
 	insist := func(step func() bool) bool {
 		for !step() {
 			if !s.t.sleep(blockEvery) {
@@ -98,9 +112,15 @@ func (s *shelf) grantAndRevoke() {
 		}
 		return true
 	}
-	for insist(func() bool { return s.listSecondKey(true) }) {
+	for j := s.judge; insist(func() bool { return s.listSecondKey(true) }); {
 		s.note("granted")
-		if !s.t.sleep(3*time.Second+s.upTo(turmoil)) || !insist(func() bool { return s.listSecondKey(false) }) {
+		// A new order would cover up for an old one that has come back to life.
+		if j.deputy.idle, j.deputy.held = len(j.revoked) > 0 && s.chance(0.8), false; j.deputy.idle {
+			s.t.sleep(s.retention.Std() + 15*time.Second)
+		}
+		j.deputy.idle = false
+		latest := s.now + 3*time.Second + s.upTo(2*turmoil)
+		if !insist(func() bool { return j.deputy.held || s.now >= latest }) || !insist(func() bool { return s.listSecondKey(false) }) {
 			return
 		}
 		leasesOver := s.now + 2*s.genesis.Timing.LeaseWait()
@@ -109,11 +129,22 @@ func (s *shelf) grantAndRevoke() {
 			return
 		}
 		s.note("revoked")
-		s.judge.look()
-		s.judge.revoked = append(s.judge.revoked, s.now)
-		if !s.t.sleep(pick(s.world, 0, s.upTo(turmoil))) || !insist(s.disown) {
+		j.look()
+		j.revoked = append(j.revoked, s.now)
+		if !late {
+			j.deputy.held, j.deputy.idle = false, true
+			insist(func() bool { return !j.deputy.busy })
+		}
+		if !s.t.sleep(pick(s.world, 0, 0, 0, s.upTo(turmoil))) || !insist(s.disown) {
 			return
 		}
+	}
+}
+
+// awaitRevocation holds a write of the second key's, which has its votes, until the key has been revoked.
+func (s *shelf) awaitRevocation() {
+	s.note("held over a revocation")
+	for s.judge.deputy.held = true; s.judge.deputy.held && s.t.sleep(blockEvery); {
 	}
 }
 

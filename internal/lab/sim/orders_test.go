@@ -10,9 +10,9 @@ import (
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
-// orderSeeds returns the violations and events of some of the seeds that [playOrders] plays.
-func orderSeeds(first, count int) Result {
-	return Run(func(n uint64, trace io.Writer) Result { return Sweeps(ordersFrom+1+2*n, trace) }, uint64(first), count, nil)
+// orderSeeds plays some of the seeds that [Sweeps] leaves to [playOrders], counted from zero.
+func orderSeeds(play Game, first, count int) Result {
+	return Run(func(n uint64, trace io.Writer) Result { return play(ordersFrom+1+2*n, trace) }, uint64(first), count, nil)
 }
 
 func TestOnlyWhatUsersAskedForIsErased(t *testing.T) {
@@ -21,9 +21,9 @@ func TestOnlyWhatUsersAskedForIsErased(t *testing.T) {
 	if *hunt {
 		count = *seeds
 	}
-	missing := []string{"erased as asked", "erased for the second key", "revoked", "held proof", "cancelled", "cancelled by key", "cancelled by date", "stewards off"}
+	missing := []string{"erased as asked", "erased for the second key", "revoked", "held over a revocation", "written over unawares", "cancelled", "cancelled by key", "cancelled by date", "stewards off"}
 	for first := 0; first < count && !t.Failed() && (len(missing) > 0 || !testing.Short()); first += step {
-		result := orderSeeds(first, step)
+		result := orderSeeds(Sweeps, first, step)
 		for _, v := range result.Violations {
 			t.Errorf("seed %d: %s (replay with lanternlab sim --sweeps --seed)", v.Seed, v.Detail)
 		}
@@ -51,6 +51,8 @@ func TestPlantedBugsInOrdersAreCaught(t *testing.T) {
 			atStart(cancel, "Disown(key proof.Key, all bool) error", "if true { return nil }")}},
 		{"a cancel ends no order", "was cancelled", []edit{
 			{cancel, "proof.Change{Cancels: true, ", "proof.Change{HideBelow: fence, "}}},
+		{"a write is signed again without a look for its copies", "can be proven again", []edit{
+			atStart("client/quorum/once.go", "found proof.Verified, err error)", "w.open = nil")}},
 		{"the retention counts a leap", "has stood for", []edit{
 			atStart(leaps, "After(date proof.Time, period proof.Duration) proof.Time", "ls = nil"),
 			atStart(leaps, "Before(date proof.Time, period proof.Duration) proof.Time", "ls = nil")}},
@@ -63,7 +65,7 @@ func TestPlantedBugsInOrdersAreCaught(t *testing.T) {
 			}
 			out, _ := exec.Command("go", "test", "-overlay", overlay, "-run", "OnlyWhatUsersAskedFor", ".", "-hunt", "-seeds=400").CombinedOutput()
 			if !bytes.Contains(out, []byte(": seed ")) || !bytes.Contains(out, []byte(bug.verdict)) {
-				t.Fatalf("400 seeds did not find an order that %s:\n%s", bug.verdict, out)
+				t.Fatalf("400 seeds did not lead to the verdict %q:\n%s", bug.verdict, out)
 			}
 			t.Logf("caught:\n%s", bytes.SplitN(out, []byte("\n"), 3)[1])
 		})
