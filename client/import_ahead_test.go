@@ -159,6 +159,21 @@ func TestAStandbyKeepsWhatTheOldNetworkHasErasedSince(t *testing.T) {
 	r.require(err == nil && slices.Equal(now, []string{"deeds", tombstone}) && r.ordersInForce() == 0, "the import gives %v, and leaves %q with %d orders", err, now, r.ordersInForce())
 }
 
+func TestACancelBringsNothingBackInAStandbyThatTheOldNetworkHasErased(t *testing.T) {
+	slow.Test(t)
+	r := startTwoNetworks(t).newRemoval(t)
+	r.writeOld("secret")
+	kept := r.write(r.atOld, "notes")
+	r.amend(proof.Change{ID: proof.WriteID{1}, HideBelow: kept}, "notes")
+	journal, err := r.importOf(r.history(), nil, client.MoveOptions{})
+	r.require(err == nil, "the first import gives %v", err)
+	r.amend(proof.Change{ID: proof.WriteID{2}, KeepFrom: kept}, "notes")
+	r.amend(proof.Change{ID: proof.WriteID{3}, Cancels: true}, "notes")
+	_, err = r.importOf(r.history(), journal, client.MoveOptions{})
+	_, now := r.log(r.atNext)
+	r.require(err == nil && !slices.Contains(now, "secret"), "the import gives %v, and leaves %q", err, now)
+}
+
 func TestAnImportAcceptsNoGap(t *testing.T) {
 	slow.Test(t)
 	r := startTwoNetworks(t).newRemoval(t)

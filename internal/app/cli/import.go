@@ -112,6 +112,7 @@ func (f *importFlags) importAll(ctx context.Context, g *globals, c *client.Clien
 	if err != nil {
 		return nil, fmt.Errorf("the journal: %w", err)
 	}
+	journal.Claim(e)
 	o := client.MoveOptions{
 		PublishUnsure: f.PublishUnsure, AcceptGap: f.AcceptGap, AcceptNewGap: f.AcceptGap, AcceptHandover: f.AcceptHandover,
 		AcceptRestarts: f.AcceptRestarts, AcceptUnanchored: f.AcceptUnanchored, Replace: f.Replace, RestoreErased: f.RestoreErased,
@@ -128,7 +129,7 @@ func (f *importFlags) importAll(ctx context.Context, g *globals, c *client.Clien
 		name := nameOf(history)
 		imported, failure := tight.fit(ctx, history, func() (client.Imported, error) {
 			return a.Import(ctx, stock, history, archive.ImportOptions{
-				MoveOptions: o, Journal: e.OwnCopies(journal.Earlier(name)), Lost: e.LostOf(history[0].Ref().Block),
+				MoveOptions: o, Journal: journal.Earlier(name), Lost: e.LostOf(history[0].Ref().Block),
 			})
 		})
 		if imported.Exposed {

@@ -120,12 +120,17 @@ func TestAnExportMendsItsGenesisButNotWithAnotherNetworks(t *testing.T) {
 	}
 }
 
-func TestAnOldJournalsLineCountsOnlyIfTheFolderHasItsProof(t *testing.T) {
+func TestAnOldJournalCountsOnlyIfTheFolderHasAProofOfIts(t *testing.T) {
 	s := newShelf(t)
-	here := s.verified(s.cohort.Commit("letter", 1, nil))
-	elsewhere := s.cohort.Propose("letter", 2, nil).Ref()
-	copies := []client.Copy{{Of: here.Ref()}, {Of: elsewhere, From: s.net.Genesis.Network}, {Of: elsewhere}}
-	if own := s.export(here).OwnCopies(copies); !slices.Equal(own, copies[:2]) {
-		t.Errorf("it takes %v", own)
+	here := s.verified(s.cohort.Commit("letter", 2, nil))
+	gone := s.cohort.Propose("deed", 1, nil).Ref()
+	e, named := s.export(here), client.Copy{Of: gone, From: s.net.Genesis.Network}
+	own := &Journal{earlier: map[string][]client.Copy{"letter": {{Of: here.Ref()}}, "deed": {{Of: gone}}}}
+	if own.Claim(e); len(own.Earlier("letter")) != 1 || len(own.Earlier("deed")) != 1 {
+		t.Errorf("of its own network's it keeps %v", own.earlier)
+	}
+	other := &Journal{earlier: map[string][]client.Copy{"deed": {{Of: gone}, named}}}
+	if other.Claim(e); !slices.Equal(other.Earlier("deed"), []client.Copy{named}) {
+		t.Errorf("of another network's it keeps %v", other.earlier)
 	}
 }

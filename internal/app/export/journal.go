@@ -43,12 +43,18 @@ func (e *Export) JournalPath(to *client.Client) string {
 	return filepath.Join(e.Dir, fmt.Sprintf("import-%.8s-%.8s.journal", to.Network().Genesis().Network, to.Collection()))
 }
 
-// OwnCopies leaves out of a journal's copies those that do not say from which network they came, unless the folder has their proofs.
-// One journal may serve the exports of several networks.
-func (e *Export) OwnCopies(copies []client.Copy) []client.Copy {
-	return slices.DeleteFunc(slices.Clone(copies), func(c client.Copy) bool {
-		return c.From == proof.Hash{} && !e.has(stemOf(c.Of)+".proof")
-	})
+// Claim forgets the lines that do not say from which network they came, unless an export has the proof of one of them.
+// An earlier release wrote those, and they are then about this export's network, even those whose revisions it has erased since.
+func (j *Journal) Claim(e *Export) {
+	unnamed := func(c client.Copy) bool { return c.From == proof.Hash{} }
+	for _, copies := range j.earlier {
+		if slices.ContainsFunc(copies, func(c client.Copy) bool { return unnamed(c) && e.has(stemOf(c.Of)+".proof") }) {
+			return
+		}
+	}
+	for name, copies := range j.earlier {
+		j.earlier[name] = slices.DeleteFunc(copies, unnamed)
+	}
 }
 
 // OpenJournal opens or begins the journal of imports into a client's collection, and locks it.
