@@ -45,6 +45,7 @@ func TestOrdersWaitAndSpaceComesBack(t *testing.T) {
 		"a limited grant":                 {time.Hour, curator.grantsAPrefix},
 		"a pruned folder":                 {time.Second, curator.prunesAFolder},
 		"a copied manifest":               {time.Second, curator.copiesAManifest},
+		"a copy whose chunks are hidden":  {time.Second, curator.copiesAManifestAsOfOld},
 		"a copy of a manifest is deleted": {time.Hour, curator.deletesACopy},
 		"chunks of no name":               {time.Second, curator.inheritsAFolder},
 		"an add beside gc":                {time.Second, curator.addsSlowly},
@@ -320,7 +321,10 @@ func (k curator) prunesAFolder() {
 	k.net.Eventually("the file has left every disk", func() bool { return !k.onDisk(secret) })
 }
 
-func (k curator) copiesAManifest() {
+func (k curator) copiesAManifest()        { k.copiesAndDeletes(false) }
+func (k curator) copiesAManifestAsOfOld() { k.copiesAndDeletes(true) }
+
+func (k curator) copiesAndDeletes(hidesChunks bool) {
 	ctx, dir := k.Context(), k.tree("map")
 	k.add(dir, "old name")
 	manifest, err := k.Get(ctx, "old name", client.GetOptions{})
@@ -335,8 +339,8 @@ func (k curator) copiesAManifest() {
 	if k.does(nil, err); len(chunks.Entries) == 0 {
 		k.Error("the chunks of a live copy are hidden")
 	}
-	for _, e := range chunks.Entries { // as an earlier release did
-		k.does(k.Delete(ctx, e.Name, client.PutOptions{}))
+	for i := 0; hidesChunks && i < len(chunks.Entries); i++ { // as an earlier release did
+		k.does(k.Delete(ctx, chunks.Entries[i].Name, client.PutOptions{}))
 	}
 	k.imported().has("new name", proof.Revision{}, dir)
 	k.sweep()

@@ -17,6 +17,7 @@ import (
 type Loss struct {
 	Name string `json:"name"` // empty if that is lost too
 	File string `json:"file"`
+	Owed bool   `json:"owed,omitempty"` // the folder had it whole, so no network's word excuses it
 }
 
 func (l Loss) String() string {
@@ -42,11 +43,11 @@ func (e *Export) addEarlier(earlier index) error {
 	// A network can lose a revision and not know it, as one that is restored from a backup does. So its word excuses only those of which the folder never had the bytes.
 	owed := make(map[string]bool)
 	for _, l := range slices.Concat(earlier.Lost, e.Lost) {
-		lost[l.File], owed[l.File] = l.Name, e.has(l.File+".bytes")
+		lost[l.File], owed[l.File] = l.Name, l.Owed || owed[l.File] || e.has(l.File+".bytes")
 	}
 	for _, b := range earlier.Blocks {
 		for _, en := range b.Revisions {
-			entries[en.File], lost[en.File], owed[en.File] = en, b.Name, en.HasBytes && !en.Unsaved
+			entries[en.File], lost[en.File], owed[en.File] = en, b.Name, (en.HasBytes || e.has(en.File+".damaged")) && !en.Unsaved
 		}
 	}
 	proven := make(map[string]bool)
@@ -118,7 +119,7 @@ func (e *Export) setLost(names map[string]string, owed map[string]bool) {
 	e.Lost = nil
 	for _, stem := range slices.Sorted(maps.Keys(names)) {
 		if block, revision, ok := parseStem(stem); ok && (owed[stem] || !e.isSureOf(block)) && !keptFrom[block].After(revision) {
-			e.Lost = append(e.Lost, Loss{strings.ToValidUTF8(names[stem], "?"), stem})
+			e.Lost = append(e.Lost, Loss{strings.ToValidUTF8(names[stem], "?"), stem, owed[stem]})
 		}
 	}
 }

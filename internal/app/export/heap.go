@@ -122,7 +122,7 @@ func (h *Heap) Salvage(ctx context.Context, genesis *proof.Genesis, collection p
 	}
 	for ref, p := range unproven {
 		if found[ref] == nil && verifier.CheckProposal(p) == nil {
-			h.Lost = append(h.Lost, Loss{p.Name, stemOf(ref)})
+			h.Lost = append(h.Lost, Loss{Name: p.Name, File: stemOf(ref)})
 		}
 	}
 	for _, r := range found {
