@@ -59,6 +59,7 @@ So level 8 shows no cost there, and level 7 may have one. Distant writers lose m
 
 A reservation at t members shows every write that may have a proof. But a write with one vote can be finished too, and a confirmation leaves nothing that would stop that. Only a real write does, and a nightly `add` should not make one.
 So a confirmation needs every member's promise, and a home notes the writes that it gives up on. While a member is silent, an unchanged tree thus makes a new revision.
+A client that has given up on a member still asks it, but then waits only two round trips or 30 ms: see [archive-7100](bugs/archive-7100.md).
 To note each write before it is sent would also cover a process that is killed while only a liar has its proposal. That is a sync before every write, and was not built.
 
 ## Callers that need no seal

@@ -39,6 +39,7 @@ type Peer struct {
 	RTT                    // of short questions
 	HeardAt      time.Time // when the last of those that it answered was asked
 	Silent       bool      // we waited for it in vain, and have not heard from it since
+	MissedAt     time.Time // when a confirmation last gave up on it
 	ShunnedUntil time.Time // it failed to back a claim, or to send bytes that it has
 	TendedAt     time.Time // when read-repair last went out of its way for it
 }

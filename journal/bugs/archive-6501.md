@@ -24,4 +24,4 @@ One that is compressed or encoded is not found, and nor is one further in whose 
 **What the first fix broke.** The patterns had been loose, since they met only a file's start. Over all the bytes they took Lanternpost's own program, and prose that named a label, for secrets. They now want a whole token or access key.
 And an object with a secret further in, which an earlier release had saved, could not have its versions deleted, since that saves its block again. `Client.Put` now leaves objects to their gateway.
 
-**Test.** `TestWhatOnlyMentionsALabelIsNoSecret`, `TestASecretIsFoundAnywhereAndNoPartOfItIsGivenOut` in `internal/storage/home`, and `TestASecretInsideAFileIsNotAdded` in `archive`.
+**Test.** `TestWhatOnlyMentionsALabelIsNoSecret`, `TestASecretIsFoundAnywhereAndNoPartOfItIsGivenOut` in `internal/storage/home`, and `TestASecretInsideAFileIsNotAdded` in `archive`. `TestAnObjectThatWasSavedWithASecretCanLoseItsVersions` is in `cmd/lanternpost-s3`.

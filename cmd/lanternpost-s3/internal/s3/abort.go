@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/versity/versitygw/s3err"
@@ -17,7 +18,7 @@ import (
 func (g *gateway) closeUpload(bucket, id string, c condition) error {
 	name := g.nameOf(uploadsOf(bucket) + id)
 	defer g.turns.take(name, true)()
-	return untilUnopposed(func() error {
+	return untilDone(func() error {
 		r, err := g.newest(name)
 		if err != nil {
 			return err
@@ -45,7 +46,7 @@ func (g *gateway) endUpload(bucket, id string) error {
 	return err
 }
 
-// abort ends an upload that meets a condition, and reports whether a completion has come first.
+// abort ends an upload that meets a condition, and reports whether a completion has made the current version.
 func (g *gateway) abort(bucket, key, id string, c condition) (completed bool, err error) {
 	if err := g.closeUpload(bucket, id, c); err != nil {
 		return false, err
@@ -57,7 +58,8 @@ func (g *gateway) abort(bucket, key, id string, c condition) (completed bool, er
 
 func (g *gateway) AbortMultipartUpload(ctx context.Context, in *s3.AbortMultipartUploadInput) (err error) {
 	defer g.translate(&err)
-	completed, err := g.serving(ctx).abort(*in.Bucket, *in.Key, *in.UploadId, func(r *record) error {
+	g = g.serving(ctx)
+	completed, err := g.abort(*in.Bucket, *in.Key, *in.UploadId, func(r *record) error {
 		if r == nil || r.Key != *in.Key {
 			return s3err.GetNoSuchUploadErr(*in.UploadId)
 		} else if in.IfMatchInitiatedTime != nil && in.IfMatchInitiatedTime.Unix() != r.Modified.Unix() {
@@ -65,17 +67,26 @@ func (g *gateway) AbortMultipartUpload(ctx context.Context, in *s3.AbortMultipar
 		}
 		return nil
 	})
+	if err == nil && !completed {
+		completed, err = g.hasHad(g.objectName(*in.Bucket, *in.Key), versionOfUpload(*in.UploadId))
+	}
 	if err == nil && completed {
 		return s3err.GetNoSuchUploadErr(*in.UploadId)
 	}
 	return err
 }
 
+// hasHad reports whether an object's log has a version, which may since have been replaced or deleted.
+func (g *gateway) hasHad(name string, version archive.VersionID) (bool, error) {
+	versions, _, err := g.history(name, client.LogOptions{Final: g.isSealed(), Hidden: true})
+	return slices.ContainsFunc(versions, func(v stated) bool { return v.Version == version }), err
+}
+
 // fence saves an object again as it is, so that a completion under way has to look at its upload anew. It reports whether one has made a version already.
 func (g *gateway) fence(bucket, key string, version archive.VersionID) (made bool, _ error) {
 	w := g.newWrite(bucket, key, anyState)
 	defer g.turns.take(w.name, true)()
-	err := untilUnopposed(func() error {
+	err := untilDone(func() error {
 		if err := w.look(); err != nil {
 			return err
 		} else if made = w.current != nil && w.current.Version == version; made {

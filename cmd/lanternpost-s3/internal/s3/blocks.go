@@ -53,12 +53,18 @@ func (b bounded) MayWrite(ctx context.Context, name string) error {
 	return b.client.MayWrite(ctx, name)
 }
 
-// GrantPrefix asks the stewards for the prefix to which the client's key is limited, if any.
-func (b bounded) GrantPrefix(ctx context.Context) (string, error) {
+// Writers asks the stewards who has a grant.
+func (b bounded) Writers(ctx context.Context) ([]client.Writer, error) {
 	ctx, cancel := client.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	r, err := b.client.Registration(ctx)
-	for _, w := range r.Writers {
+	return r.Writers, err
+}
+
+// GrantPrefix asks the stewards for the prefix to which the client's key is limited, if any.
+func (b bounded) GrantPrefix(ctx context.Context) (string, error) {
+	writers, err := b.Writers(ctx)
+	for _, w := range writers {
 		if w.Key == b.client.Key() {
 			return w.Prefix, nil
 		}

@@ -58,7 +58,7 @@ func (g *gateway) removeObject(bucket string, r *removal) error {
 			r.result.DeleteMarker, r.result.DeleteMarkerVersionId = new(true), new(marker.versionID())
 			return err
 		case w.revision.IsZero() && !w.gap:
-			return g.affirm(w.name, w.revision, w.bury)
+			return g.affirm(w.name, w.revision, w.restate)
 		}
 		return w.bury() // even over a tombstone, which a gateway that died may have left with few members
 	})

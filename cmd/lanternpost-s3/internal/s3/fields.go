@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"reflect"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -46,7 +47,7 @@ func newRecord(x *exchange, request any, metadata map[string]string) (_ *record,
 		}
 	}
 	r.Tags, err = backend.ParseObjectTags(field(request, "Tagging"))
-	return r, err
+	return r, cmp.Or(err, refuseSecrets(map[string]string{"key": r.Key}), refuseSecrets(r.Headers), refuseSecrets(r.Metadata), refuseSecrets(r.Tags))
 }
 
 // showHeaders sets a reply's headers, and returns its metadata.

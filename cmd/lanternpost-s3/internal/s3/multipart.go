@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -207,51 +204,6 @@ func (g *gateway) ListParts(_ context.Context, in *s3.ListPartsInput) (out s3res
 			parts[i].Checksum.show(&listed)
 		}
 		out.Parts = append(out.Parts, listed)
-	}
-	return out, err
-}
-
-func (g *gateway) ListMultipartUploads(ctx context.Context, in *s3.ListMultipartUploadsInput) (out s3response.ListMultipartUploadsResult, err error) {
-	defer g.translate(&err)
-	out = s3response.ListMultipartUploadsResult{
-		Bucket: *in.Bucket, Prefix: value(in.Prefix), Delimiter: value(in.Delimiter),
-		KeyMarker: value(in.KeyMarker), UploadIDMarker: value(in.UploadIdMarker), MaxUploads: int(value(in.MaxUploads)),
-	}
-	names, err := g.firstNames(uploadsOf(out.Bucket), "", math.MaxInt)
-	if err != nil {
-		return out, err
-	}
-	records, err := g.describeAll(names)
-	if err != nil {
-		return out, err
-	}
-	uploads := make([]s3response.Upload, len(records))
-	for i, r := range records {
-		uploads[i] = s3response.Upload{
-			Key: r.Key, UploadID: names[i].base(), Initiated: r.Modified, StorageClass: types.StorageClassStandard,
-			ChecksumAlgorithm: r.Checksum.Algorithm, ChecksumType: r.Checksum.Type, Owner: s3response.Owner{ID: g.owner}, Initiator: s3response.Initiator{ID: g.owner},
-		}
-	}
-	uploads = slices.DeleteFunc(uploads, func(u s3response.Upload) bool {
-		l := listing{prefix: out.Prefix, delimiter: out.Delimiter}
-		return !strings.HasPrefix(u.Key, out.Prefix) || out.KeyMarker != "" && l.common(u.Key) == out.KeyMarker ||
-			u.Key < out.KeyMarker || u.Key == out.KeyMarker && (out.UploadIDMarker == "" || u.UploadID <= out.UploadIDMarker)
-	})
-	slices.SortStableFunc(uploads, func(a, b s3response.Upload) int { return strings.Compare(a.Key, b.Key) })
-	page, err := backend.ListMultipartUploads(uploads, out.Prefix, out.Delimiter, out.KeyMarker, "", out.MaxUploads)
-	if err == nil {
-		out.Uploads, out.CommonPrefixes, out.IsTruncated = page.Uploads, page.CommonPrefixes, page.IsTruncated
-		out.NextKeyMarker, out.NextUploadIDMarker = page.NextKeyMarker, page.NextUploadIDMarker
-	}
-	x, keys := exchangeOf(ctx), []*string{&out.Prefix, &out.Delimiter, &out.KeyMarker, &out.NextKeyMarker}
-	for i := range out.Uploads {
-		keys = append(keys, &out.Uploads[i].Key)
-	}
-	for i := range out.CommonPrefixes {
-		keys = append(keys, &out.CommonPrefixes[i].Prefix)
-	}
-	for _, key := range keys {
-		*key = *x.listed(key)
 	}
 	return out, err
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/md5"
 	"errors"
 	"io"
-	"net/http"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -58,7 +57,7 @@ func (g *gateway) store(name string, b body, r *record) (err error) {
 	}
 	r.content, err = g.archive.UploadContent(g.ctx, name, summed, !b.isPart)
 	if secret, found := errors.AsType[home.SecretError](err); found {
-		return s3err.APIError{Code: "AccessDenied", Description: "This holds " + string(secret) + ", and whatever is saved here is public.", HTTPStatusCode: http.StatusForbidden}
+		return errSecret(string(secret))
 	}
 	r.size = r.content.Size()
 	if r.ETag = backend.GenerateEtag(tag); b.sum.Algorithm != "" {

@@ -41,6 +41,7 @@ type record struct {
 	size    int64
 	content archive.Content
 	block   *client.Block
+	writer  proof.Key // of the block; only describe sets it
 }
 
 // A run is some parts of one size.
@@ -88,6 +89,20 @@ func dateAfter(previous, own, clients time.Time) time.Time {
 		return previous.Add(time.Second)
 	}
 	return previous
+}
+
+// maxSkew is how far S3 lets the clocks of a client and a server differ.
+const maxSkew = 15 * time.Minute
+
+// credibleDate returns the date that the next version must not precede, if any. A stamp shows when a revision existed
+// already. A date far beyond that came from a fast clock, and to follow it would date every later version in the future.
+func (r *record) credibleDate() time.Time {
+	if r == nil {
+		return time.Time{}
+	} else if stamp := r.block.Proof.Stamp; stamp != nil && r.Modified.After(stamp.Anchor.Epoch.Time.Std().Add(maxSkew)) {
+		return time.Time{}
+	}
+	return r.Modified
 }
 
 func (r *record) encode() ([]byte, error) {
@@ -152,7 +167,7 @@ func (g *gateway) describe(at revisionOf) (*record, error) {
 	if !r.content.HasChunks() {
 		size -= int(r.size)
 	}
-	r.content, r.block = archive.Content{}, nil
+	r.content, r.block, r.writer = archive.Content{}, nil, r.block.Proof.Proposal.Writer()
 	g.records.Put(at, r, size)
 	return r, nil
 }

@@ -21,6 +21,9 @@ func (g *gateway) GetObjectTagging(_ context.Context, bucket, key, id string) (_
 // PutObjectTagging changes only the current version, since to save another again would make it the current one.
 func (g *gateway) PutObjectTagging(ctx context.Context, bucket, key, id string, tags map[string]string) (err error) {
 	defer g.translate(&err)
+	if err := refuseSecrets(tags); err != nil {
+		return err
+	}
 	g, name := g.serving(ctx), g.objectName(bucket, key)
 	defer g.turns.take(name, true)()
 	return untilUnopposed(func() error {

@@ -28,6 +28,14 @@ func untilUnopposed(change func() error) (err error) {
 	}
 }
 
+// untilDone is untilUnopposed for a change that may be made twice. A rival can leave its outcome unknown, and a second look settles that.
+func untilDone(change func() error) error {
+	if err := untilUnopposed(change); !errors.Is(err, client.ErrUnknown) {
+		return err
+	}
+	return untilUnopposed(change)
+}
+
 func randomID() (id archive.VersionID) {
 	rand.Read(id[:])
 	return id
@@ -147,7 +155,7 @@ func (w *write) settings() (*bucket, error) {
 }
 
 func (w *write) save(b *bucket, r *record, uploaded bool) error {
-	r.Version, r.Null, r.Modified = w.version, b.Versioning != types.BucketVersioningStatusEnabled, dateAfter(value(w.current).Modified, now(), w.signedAt)
+	r.Version, r.Null, r.Modified = w.version, b.Versioning != types.BucketVersioningStatusEnabled, dateAfter(w.current.credibleDate(), now(), w.signedAt)
 	c := archive.Commit{Name: w.name, Base: w.revision, Gap: w.gap, Uploaded: uploaded, Options: client.PutOptions{MakesRoom: r.Marker}}
 	if b.Versioning == "" && w.revision != w.reserved { // to erase that would take another revision, and free nothing
 		c.Options.PruneThrough = w.revision

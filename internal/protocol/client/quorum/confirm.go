@@ -2,7 +2,10 @@ package quorum
 
 import (
 	"fmt"
+	"time"
 
+	"lanternpost.org/lanternpost/internal/flow"
+	"lanternpost.org/lanternpost/internal/protocol/common/seats"
 	"lanternpost.org/lanternpost/internal/wire/rpc"
 	"lanternpost.org/lanternpost/proof"
 )
@@ -17,15 +20,17 @@ func (c *Client) Confirm(link rpc.Link, q Write, revision proof.Revision) error 
 
 // confirm judges the highest item that a reservation has shown.
 func (w *write) confirm(top item, gap bool) (proof.Verified, error) {
+	w.noteMissed(w.promised, time.Time{})
 	switch {
 	case gap:
 		return proof.Verified{}, w.withGap(fmt.Errorf("%w: lost terms may have held something newer", ErrConflict), gap)
 	case top.isPending() || top.revision() != *w.confirms:
 		return proof.Verified{}, fmt.Errorf("%w: revision %v has been begun", ErrConflict, top.revision())
-	case !w.unanimous && w.yielded < maxYields:
+	case !w.unanimous && w.yielded < maxYields && !w.hasMissedMember():
 		w.yielded++
 		return proof.Verified{}, errUnderWay
 	case !w.unanimous:
+		w.noteMissed(^w.promised, w.link.Now())
 		return proof.Verified{}, fmt.Errorf("%w: some member has not answered, and may have a write that was cut short", ErrConflict)
 	case top.proposal == nil:
 		return proof.Verified{}, nil
@@ -42,6 +47,28 @@ func (w *write) promisesWanted() int {
 	if w.confirms == nil {
 		return w.genesis.Threshold
 	}
-	w.setbacks = max(w.setbacks, confirmSetbacks)
+	if !w.hasMissedMember() {
+		w.setbacks = max(w.setbacks, confirmSetbacks)
+	}
 	return len(w.route.Addrs)
+}
+
+// hasMissedMember reports whether an earlier confirmation has given up on a member that has not been heard from since.
+// That member is still asked and still needed, but is not waited for again, since the caller's write would be quicker.
+func (w *write) hasMissedMember() bool {
+	for _, m := range w.route.Charter.Members {
+		if peer := w.peers.Get(m.ID); peer.MissedAt.After(peer.HeardAt) {
+			return true
+		}
+	}
+	return false
+}
+
+// noteMissed sets when some members were given up on, which is zero if they have answered.
+func (w *write) noteMissed(members seats.Set, at time.Time) {
+	for seat, m := range w.route.Charter.Members {
+		if members.Has(seat) {
+			w.peers.Note(m.ID, func(p *flow.Peer) { p.MissedAt = at })
+		}
+	}
 }
