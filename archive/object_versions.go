@@ -57,6 +57,7 @@ type ObjectVersion struct {
 	Deleted      bool // it is still in the log, and a cancel brings it back
 
 	final bool               // but not if it is a marker that was removed, which would delete the object again
+	named bool               // it was deleted by its id
 	by    []reclaim.Deletion // all that have deleted it since it was last written, even if they have been cancelled
 }
 
@@ -72,10 +73,11 @@ func ObjectVersions(log []*client.Block, heads []*ObjectHead) []*ObjectVersion {
 			// The tombstone for an object's last versions cannot name them. Unlike that of "delete", it has a condition or an order to prune.
 			removes := b.Deleted && !p.Cancels && (p.Conditional || p.HideBelow.Term > 0)
 			for _, v := range versions {
-				if v.final = v.final || v.Marker && removes && !v.Deleted; b.Deleted && (!v.Deleted || given.Drops(&p.Change)) {
+				again := given.Drops(&p.Change) && !(v.named && removes && p.HideBelow.Term > 0) // that for the last versions is only for them
+				if v.final = v.final || v.Marker && removes && !v.Deleted; b.Deleted && (!v.Deleted || again) {
 					v.by = append(v.by, reclaim.Deletion{Revision: b.Revision})
 				}
-				v.Deleted = b.Deleted || v.final
+				v.Deleted, v.named = b.Deleted || v.final, v.named && b.Deleted
 			}
 		}
 		h := heads[i]
@@ -98,10 +100,11 @@ func ObjectVersions(log []*client.Block, heads []*ObjectHead) []*ObjectVersion {
 		}
 		for _, id := range h.Removes {
 			if removed := byID[id]; removed != nil && isNew {
-				removed.Deleted, removed.final, removed.by = true, removed.Marker, append(removed.by, reclaim.Deletion{Revision: b.Revision})
+				removed.Deleted, removed.named, removed.final = true, true, removed.Marker
+				removed.by = append(removed.by, reclaim.Deletion{Revision: b.Revision})
 			}
 		}
-		seen[contentOf(b)], v.Last, v.Deleted, v.final, v.by = true, b.Revision, false, false, nil
+		seen[contentOf(b)], v.Last, v.Deleted, v.named, v.final, v.by = true, b.Revision, false, false, false, nil
 
 		// The newest revision is always the current version. That keeps its place if all that came after it are deleted.
 		for at := len(versions) - 1; versions[at] != v; at-- {
@@ -163,7 +166,7 @@ func (l *layout) versions(name string) (r reclaim.Versions, err error) {
 	}
 	r = reclaim.Versions{Newest: log[0].Revision, MostDeleted: MaxRemovals, Deleting: deleting}
 	for _, v := range ObjectVersions(log, heads) {
-		if !v.Deleted {
+		if r.Deletions = append(r.Deletions, v.by...); !v.Deleted {
 			v.by = nil
 		}
 		if !v.final {

@@ -24,6 +24,9 @@ An order counted as its signer's, and was void if that key lacked the right at p
 | A revision that says "this key's orders beneath are void" | It leaves other orders alone, but members, an older `gc` and `import` would all pass over it. |
 | **Restate the block's orders with the mark, before the key gets rights** | Chosen. It costs a listing for each grant, and voids other orders on the same names. A grant that only takes rights away, the first grant of a collection, and a new home's takeover need none. |
 
+An order that a cancel has restated rests on its giver and on every key that has restated it, while members see only the last signer. So the two must not be able to differ.
+A cancel is marked void if the recovery key signs it, or if a third key has restated the order before. To have `prune` ask the client's view first would not have stopped an older `gc`.
+
 ## What a cancel leaves
 
 A cancel ends all orders and restates those that stay as one. That had the canceller's key and a new stamp, so a second run picked it.
@@ -37,6 +40,9 @@ A cancel ends all orders and restates those that stay as one. That had the cance
 
 S3 versions that are to stay deleted are named again in the cancel's content, and not by a mark, so that older gateways and imports read it right.
 A delete of a version that gives no order is listed by `orders` all the same. Otherwise a cancel with flags must either undo what it has not shown, or leave versions deleted in silence.
+
+A gateway that deletes a version also prunes all older ones that are deleted, whoever has deleted them. A cancel that brings one of those back ends that prune, and notes no pick.
+To prune only past the key's own deletes was rejected: a writer with no right to prune would block all pruning of the object for good, and older gateways would go on as before.
 
 ## The balance of a sweep
 

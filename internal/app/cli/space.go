@@ -66,11 +66,11 @@ func (cmd *eraseCommand) Run(ctx context.Context, g *globals) error {
 		if err != nil {
 			return err
 		}
-		if err := g.refusePart(ctx, c, name); err != nil {
-			return err
-		}
 		r, err := a.Reclaim(ctx, name)
 		if err == nil && r.FreedBytes == 0 && len(r.Kept) == 0 {
+			if err := g.refusePart(ctx, c, name); err != nil {
+				return err
+			}
 			warn("nothing of %q was waiting to be erased; delete or prune it first", cmd.Name)
 		}
 		return g.printReclaimed(r, err)

@@ -14,13 +14,14 @@ import (
 // A sweep ends with a balance. What it has not erased is needed, or waits for a date that is still to come. All else is a [Doubt].
 
 var (
-	errVoid        = errors.New(`an order on it is void, and erases nothing; if you mean it, delete or prune it yourself`)
-	errNoStamp     = errors.New("its order has got no stamp, so its wait has not begun; if the stewards are running, give the order again")
-	errLeft        = errors.New("its order is due, and has not been carried out")
-	errStillHeld   = errors.New("some of its chunks are kept, since another block that is deleted or pruned names them until its own order is carried out")
-	errMayNotOrder = errors.New("its chunks are left to the gc of a key that may prune all names")
-	errWaits       = errors.New("some of its chunks have to wait out the retention, or are in doubt")
-	errNoUser      = errors.New("these chunks are kept, since no name is known to have stored them")
+	errVoid         = errors.New(`an order on it is void, and erases nothing; if you mean it, delete or prune it yourself`)
+	errNoStamp      = errors.New("its order has got no stamp, so its wait has not begun; if the stewards are running, give the order again")
+	errLeft         = errors.New("its order is due, and has not been carried out")
+	errStillHeld    = errors.New("some of its chunks are kept, until an order is carried out on another block that names them")
+	errVersionStays = errors.New("a deleted version of it is still stored, since no order covers it; delete all older versions too, or prune the name to a later revision")
+	errMayNotOrder  = errors.New("its chunks are left to the gc of a key that may prune all names")
+	errWaits        = errors.New("some of its chunks have to wait out the retention, or are in doubt")
+	errNoUser       = errors.New("these chunks are kept, since no name is known to have stored them")
 )
 
 func (s *Sweep) doubt(name string, why error) {
@@ -67,7 +68,11 @@ func (s *Sweep) finish(chunks []*block, m *marks, erasing bool) Result {
 				s.doubt(c.space, errNoUser)
 			}
 		case c.err == nil && need == going && erasing && !explained && s.isAtOnce():
-			s.doubt(s.Only, errStillHeld)
+			why := errStillHeld
+			if i := slices.IndexFunc(users, func(b *block) bool { return !s.wants(b) && b.erasable.After(b.keepFrom) }); i >= 0 {
+				why = fmt.Errorf("%w, such as %q", why, users[i].name)
+			}
+			s.doubt(s.Only, why)
 		case c.err == nil && need == unnamed && erasing && !explained && s.ChunksOnly && c.hasContentFrom(later(c.keepFrom, fence)):
 			s.doubt(s.Only, errWaits)
 		case c.err == nil && need == waiting && c.erasable.After(c.keepFrom):

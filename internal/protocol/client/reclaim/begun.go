@@ -19,7 +19,13 @@ func (s *Sweep) readToCancel(name string) *block {
 	if reach, b.err = s.BegunErasure(name, b.keepFrom); b.err != nil || reach.IsZero() {
 		return b
 	}
-	if due := cmp.Or(b.erasable, b.ordered); reach.After(due) { // members judge the date, which this client may have wrong
+	due := b.erasable
+	if !s.Rules.Exempt(s.Writer) { // members judge the date, which this client may have wrong
+		due = cmp.Or(due, b.ordered)
+	}
+	if due.IsZero() {
+		return b
+	} else if reach.After(due) {
 		reach = due
 	}
 	if s.repeat(b, proof.Change{KeepFrom: reach}) {

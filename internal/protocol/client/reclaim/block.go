@@ -78,10 +78,29 @@ func (s *Sweep) read(name string) *block {
 			b.tags = append(b.tags, tag(new(ids[o.Revision])[len(tag{}):]))
 		}
 	}
+	sound := s.passGap(b)
 	if !s.ChunksOnly || name != s.Only {
-		b.erasable = s.Rules.Erasable(name, b.orders)
+		b.erasable = s.Rules.Erasable(name, sound)
 	}
 	return b
+}
+
+// passGap forgets a gap that the owner has accepted, if all that the block has from before it is erased, or is to be by orders given since.
+// Nobody goes back to a scaffold, so there any order will do. It returns the orders to go by.
+func (s *Sweep) passGap(b *block) []retention.Order {
+	if b.id != "" || !b.gap.Hides(b.keepFrom) || !s.listed || s.SawGap == nil || s.SawGap() {
+		return b.orders
+	} else if s.isScaffold(b.name) {
+		b.gap = proof.Gap{}
+		return b.orders
+	}
+	since := slices.DeleteFunc(slices.Clone(b.orders), func(o retention.Order) bool { return b.gap.Hides(o.Revision) }) // the rest may have been cancelled there
+	kept := later(b.keepFrom, retention.Reach(since, func(o retention.Order) bool { return !s.Rules.Void(b.name, o) }))
+	if kept.Term == 0 || slices.ContainsFunc(b.revisions, func(r revision) bool { return b.gap.Hides(r.Revision) && !kept.After(r.Revision) }) {
+		return b.orders
+	}
+	b.gap = proof.Gap{}
+	return since
 }
 
 func (s *Sweep) readAll(names []string) []*block {

@@ -65,8 +65,8 @@ func (b *block) hasAnyToBringBack(vs Versions) bool {
 	return b.newest().deleted && b.hasContentFrom(fence) || slices.ContainsFunc(vs.List, func(v Version) bool { return len(v.DeletedBy) > 0 })
 }
 
-// Disown writes down that a key's orders are void, so that they stay so whatever rights it gets. It is for those that are void
-// already, or for all. It leaves out those on chunks, which erase nothing that any revision names. It fails if it may have missed one.
+// Disown writes down that the orders which a key has given or restated are void, so that they stay so whatever rights it gets. It is for those
+// that are void already, or for all. It leaves out those on chunks, which erase nothing that any revision names. It fails if it may have missed one.
 func (s *Sweep) Disown(key proof.Key, all bool) error {
 	listed, confirmed, err := s.Collection.Names("")
 	if err != nil {
@@ -84,7 +84,9 @@ func (s *Sweep) Disown(key proof.Key, all bool) error {
 	s.Collection.Each(len(names), func(i int) {
 		b := s.read(names[i])
 		err := b.err
-		if slices.ContainsFunc(b.asks, func(a ask) bool { return a.Writer == key && (all || a.void) && !a.Disowned && !a.carrier.Disowned }) {
+		if slices.ContainsFunc(b.asks, func(a ask) bool {
+			return a.restsOn(func(k proof.Key) bool { return k == key }) && (all || a.void) && !a.Disowned && !a.carrier.Disowned
+		}) {
 			var versions Versions
 			if versions, err = s.versionsOf(b); err == nil {
 				_, err = s.cancel(b, versions, undoing{voids: true})
@@ -99,9 +101,10 @@ func (s *Sweep) Disown(key proof.Key, all bool) error {
 
 // An undoing is what one cancel is to do.
 type undoing struct {
-	all    bool
-	picked map[proof.Revision]bool
-	voids  bool // the orders that stay
+	all     bool
+	picked  map[proof.Revision]bool
+	voids   bool // the orders that stay
+	narrows bool // it also ends an order that is not picked, which no pick describes
 }
 
 // cancel reports whether it has saved its revision. If that comes with an error, the content has not been brought back.
@@ -110,15 +113,21 @@ func (s *Sweep) cancel(b *block, vs Versions, u undoing) (saved bool, _ error) {
 	if !vs.Newest.IsZero() && vs.Newest != newest.Revision {
 		return false, fmt.Errorf("%w: it has just been written, so try again", quorum.ErrConflict)
 	}
+	stays := func(d Deletion) bool {
+		_, stands := b.deedAt(d.Revision)
+		return stands && !u.all && !u.picked[d.Revision]
+	}
 	staying := slices.DeleteFunc(slices.Clone(b.asks), func(a ask) bool { return u.picked[a.Revision] })
+	unpicked := len(staying)
+	staying = slices.DeleteFunc(staying, func(a ask) bool {
+		return vs.overreaches(a, func(d Deletion) bool { return u.picked[d.Revision] }, stays)
+	})
+	u.narrows = len(staying) < unpicked
 	reach := reachOf(staying, every)
 	var deleted []Version
 	from := -1
 	for _, v := range vs.List {
-		if slices.ContainsFunc(v.DeletedBy, func(d Deletion) bool {
-			_, stands := b.deedAt(d.Revision)
-			return stands && !u.all && !u.picked[d.Revision]
-		}) {
+		if slices.ContainsFunc(v.DeletedBy, stays) {
 			deleted = append(deleted, v)
 		} else if from < 0 && !reach.After(v.Content) {
 			from = b.placeOf(v.Content)
@@ -158,16 +167,21 @@ func (s *Sweep) cancel(b *block, vs Versions, u undoing) (saved bool, _ error) {
 
 // cancelKeeping returns the cancel, with content or as a tombstone, that restates some of a block's orders. It has force only if it
 // reaches no further than the owner's own among those, so that nothing is ever erased by the word of a key that has since been revoked.
+//
+// Members look only at who signs it. So it has none either if that is the recovery key, which is never revoked, or if a third key has restated those orders.
 func (s *Sweep) cancelKeeping(b *block, staying []ask, tombstone bool, u undoing) proof.Change {
 	cancel := proof.Change{Cancels: true, Parent: b.newest().Revision}
-	if pick, exact := b.pickOf(u.picked); exact && !u.all {
+	if pick, exact := b.pickOf(u.picked); exact && !u.all && !u.narrows {
 		pick.NoteIn(&cancel)
 	}
 	if len(staying) == 0 {
 		return cancel
 	}
 	cancel.HideBelow = later(hiddenBy(staying), fence)
-	own := slices.DeleteFunc(slices.Clone(staying), func(a ask) bool { return a.Writer != s.Rules.Entry.Holder() || a.void })
+	owner, recovers := s.Rules.Entry.Holder(), s.Rules.Entry.Recovers(s.Writer, s.Rules.Date)
+	own := slices.DeleteFunc(slices.Clone(staying), func(a ask) bool {
+		return recovers || a.void || a.Writer != owner || a.restsOn(func(k proof.Key) bool { return k != owner && k != s.Writer })
+	})
 	deletesMore := tombstone && (len(own) == 0 || b.hasContentFrom(reachOf(own, every)))
 	if u.voids || deletesMore || cancel.HideBelow.After(later(hiddenBy(own), fence)) {
 		cancel.ID = given.Disown(cancel.ID, s.Writer)

@@ -33,6 +33,7 @@ func (s *Sweep) list() (chunks, others []wire.Named, partial, err error) {
 	if err != nil {
 		return nil, nil, nil, err
 	}
+	s.listed = true
 	begun, partial := s.Layout.Begun()
 	if !confirmed {
 		partial = errPartial

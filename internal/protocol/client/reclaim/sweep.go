@@ -36,6 +36,7 @@ type Sweep struct {
 	BegunErasure func(name string, erased proof.Revision) (proof.Revision, error)
 
 	scaffolds []string           // of Only
+	listed    bool               // the whole collection has been, so SawGap can tell
 	doubted   map[[2]string]bool // by name and reason
 	lagging   atomic.Bool        // members have refused an erasure that will be due for them in a moment
 	result    Result
@@ -46,7 +47,7 @@ type Sweep struct {
 func (s *Sweep) Run() (Result, error) {
 	chunks, m, err := s.survey(nil)
 	if err == nil && s.isAtOnce() && s.hasVersions(s.Only) {
-		s.scaffolds, err = s.Layout.(Objects).Scaffolds(s.Only)
+		s.scaffolds, err = s.scaffoldsOf(m)
 	}
 	if err != nil {
 		return Result{}, err
@@ -96,7 +97,26 @@ func (s *Sweep) Run() (Result, error) {
 	if m.partial != nil {
 		s.result.Kept = append(s.result.Kept, Doubt{Why: m.partial})
 	}
-	return s.finish(chunks, m, true), nil
+	if s.finish(chunks, m, true); len(s.result.Kept) == 0 {
+		s.noteDeletedVersions()
+	}
+	return s.result, nil
+}
+
+// scaffoldsOf returns the starts of the names of those that have served Only. Earlier releases kept no record of them, so it adds those that share its chunks.
+func (s *Sweep) scaffoldsOf(m *marks) ([]string, error) {
+	starts, err := s.Layout.(Objects).Scaffolds(s.Only)
+	for _, users := range m.users {
+		if !slices.ContainsFunc(users, func(b *block) bool { return b.name == s.Only }) {
+			continue
+		}
+		for _, b := range users {
+			if s.isScaffold(b.name) {
+				starts = append(starts, b.name)
+			}
+		}
+	}
+	return starts, err
 }
 
 // Tend does for the chunks of Only what Run does, short of erasing those that it no longer needs. So it reads only the blocks that are on record as sharing them.

@@ -14,6 +14,12 @@ type ask struct {
 	by      given.KeyStart
 	void    bool
 	carrier retention.Order // from whose stamp the members count its wait
+	signers []proof.Key     // of the cancels that have restated it
+}
+
+// restsOn reports whether the order is void for as long as some key lacks the right to give it.
+func (a ask) restsOn(is func(proof.Key) bool) bool {
+	return is(a.Writer) || slices.ContainsFunc(a.signers, is)
 }
 
 // A deed is who has written a revision, and when.
@@ -121,6 +127,7 @@ func (s *Sweep) restated(b *block, at int, cancel *proof.Change, own []retention
 		if a.Hides {
 			left[i].carrier = own[len(own)-1]
 		}
+		left[i].signers = append(a.signers, left[i].carrier.Writer)
 		left[i].void = a.void || s.Rules.Void(b.name, left[i].carrier)
 	}
 	return left, true

@@ -22,6 +22,8 @@ type Objects interface {
 type Versions struct {
 	Newest proof.Revision // of the log that they were drawn from
 	List   []Version      // newest first
+	// Deletions are all that have deleted any version, even one that is not listed.
+	Deletions []Deletion
 
 	// MostDeleted is how many of them one revision can delete. Deleting returns some content of the object's so changed that it does.
 	MostDeleted int
@@ -39,6 +41,32 @@ type Version struct {
 type Deletion struct {
 	Revision proof.Revision
 	Replaces bool // it is a newer version, which takes that one's place
+}
+
+// overreaches reports whether an order came with a delete of versions, and also covers another version that a cancel is to bring back.
+// A gateway orders all pruned that is older than the oldest version left, whoever has deleted it, and no user has asked for that.
+// Whoever overwrites an object does mean to drop all that it has replaced.
+func (vs Versions) overreaches(a ask, picked, stays func(Deletion) bool) bool {
+	removes := slices.Contains(vs.Deletions, Deletion{Revision: a.Revision})
+	if !removes && !slices.Contains(vs.Deletions, Deletion{Revision: a.Revision, Replaces: true}) {
+		return false
+	}
+	return slices.ContainsFunc(vs.List, func(v Version) bool {
+		return a.Below.After(v.Content) && !slices.ContainsFunc(v.DeletedBy, stays) &&
+			slices.ContainsFunc(v.DeletedBy, func(d Deletion) bool { return picked(d) && (removes || !d.Replaces) })
+	})
+}
+
+// noteDeletedVersions is for the end of an erasure at once. A log is erased from its oldest revision on, so a version above one that is kept stays.
+func (s *Sweep) noteDeletedVersions() {
+	if !s.isAtOnce() || s.ChunksOnly || !s.hasVersions(s.Only) {
+		return
+	}
+	if vs, err := s.Layout.(Objects).Versions(s.Only); err != nil {
+		s.doubt(s.Only, err)
+	} else if slices.ContainsFunc(vs.List, func(v Version) bool { return len(v.DeletedBy) > 0 }) {
+		s.doubt(s.Only, errVersionStays)
+	}
 }
 
 func (s *Sweep) hasVersions(name string) bool {
