@@ -44,6 +44,21 @@ A bug's name gives the area or the check in which it was found.
 
 Each file says what was tried, or that nothing was. [The known issues](../docs/known-issues.md) list the same bugs for users.
 
+- [store-7413](bugs/store-7413.md): A disk with no room to rewrite any file never frees erased bytes
+- [archive-7412](bugs/archive-7412.md): A restore that is killed can lose an edit of its last moment
+- [archive-7411](bugs/archive-7411.md): Nested folders with the same high revision number share an address
+- [reads-7409](bugs/reads-7409.md): A paused command holds up the reads of its home
+- [archive-7408](bugs/archive-7408.md): Very many folders end `ls` and `gc` for good
+- [writes-7407](bugs/writes-7407.md): An aborted write that only a liar holds can replace a confirmed revision
+- [writes-7406](bugs/writes-7406.md): Readers can see a write again after another has replaced it
+- [writes-7405](bugs/writes-7405.md): While a member is silent, an unchanged tree makes a revision
+- [stewards-7404](bugs/stewards-7404.md): Three successors cost a sleeper its seat
+- [stewards-7403](bugs/stewards-7403.md): Balancing counts stand-ins as holders
+- [stewards-7402](bugs/stewards-7402.md): A merge moves seats faster than their bytes
+- [repair-7401](bugs/repair-7401.md): A block that is overwritten in an open gap gets no clash
+- [stewards-7400](bugs/stewards-7400.md): Orderly leaves can open a gap
+- [archive-7308](bugs/archive-7308.md): the parts of a revoked key's uploads keep their chunks, and `gc` does not say so
+- [archive-7106](bugs/archive-7106.md): uploads through two gateways can be refused half way, and keep their space
 - [archive-6906](bugs/archive-6906.md): An import that is interrupted can leave a pruned or deleted revision shown
 - [store-6713](bugs/store-6713.md): `usage` can date a count later than members weighed it
 - [writes-6005](bugs/writes-6005.md): A log can show an attempt that was never saved
@@ -108,6 +123,23 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [archive-7410](bugs/archive-7410.md): The backup that the guide asked for was too little for a new owner
+- [archive-7307](bugs/archive-7307.md): after an accepted gap, what S3 deleted was never erased
+- [archive-7306](bugs/archive-7306.md): `cancel --recovery-key` could erase with no wait
+- [archive-7305](bugs/archive-7305.md): `erase` exited with 0 and left a deleted version
+- [archive-7304](bugs/archive-7304.md): `erase` refused the chunks of a folder whose name lies in another's
+- [archive-7303](bugs/archive-7303.md): `erase` could not reach the parts that an earlier release had uploaded
+- [archive-7302](bugs/archive-7302.md): `cancel --by` left a version under another key's prune
+- [archive-7301](bugs/archive-7301.md): members went by an order that was listed as void
+- [archive-7300](bugs/archive-7300.md): a grant revived a void order that its key had restated
+- [archive-7105](bugs/archive-7105.md): one fast clock dated all later versions in the future
+- [archive-7104](bugs/archive-7104.md): a home's secret was saved in an object's metadata
+- [archive-7103](bugs/archive-7103.md): an abort that raced a completion got 503
+- [archive-7102](bugs/archive-7102.md): an abort succeeded although its upload had made a version
+- [archive-7101](bugs/archive-7101.md): a writer with one prefix could forge uploads, or break their listing
+- [archive-7100](bugs/archive-7100.md): with one member silent, each request with nothing to do took seconds
+- [archive-6511](bugs/archive-6511.md): A second export forgot a loss that the first had reported
+- [archive-6510](bugs/archive-6510.md): A copied cancel showed in a standby what the first network had erased
 - [reads-6509](bugs/reads-6509.md): A member whose index failed during a read said that a revision was not hidden
 - [store-7004](bugs/store-7004.md): A nearly full peer never freed erased bytes
 - [store-7003](bugs/store-7003.md): On full stores the retention never began

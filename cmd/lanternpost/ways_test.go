@@ -155,7 +155,7 @@ func (w *ways) surveys() []markstest.Way {
 	all := []markstest.Way{export, diff, w.command("tuesday", "diff diary")}
 	for line, want := range map[string]string{"where letter": "held by 4", "where letter --json": w.letter.String(), "where album": "0 files or listings are lost"} {
 		where := w.command(want, line)
-		all = append(all, markstest.Way{Name: line, AnyFork: true, AnyDate: true, Try: func() markstest.Outcome {
+		all = append(all, markstest.Way{Name: line, Try: func() markstest.Outcome {
 			o := where.Try()
 			o.Plain = o.Plain && o.Marks.Err() == nil
 			return o

@@ -74,8 +74,8 @@ type Way struct {
 	ByNumber bool
 	// Mute says that it has no means to name a caveat, and can only refuse.
 	Mute bool
-	// AnyFork and AnyDate say that its answer holds whichever side of a fork is served, and whenever a proof was made.
-	AnyFork, AnyDate bool
+	// AnyFork says that its answer holds whichever side of a fork is served.
+	AnyFork bool
 	// Try makes the call. It may run beside the others, and more than once.
 	Try func() Outcome
 }
@@ -130,7 +130,7 @@ func (s State) judge(way Way, got Outcome) (fault string, mayPass bool) {
 	if way.ByNumber {
 		want = s.ByNumber
 	}
-	want.Forked, want.Unanchored = want.Forked && !way.AnyFork, want.Unanchored && !way.AnyDate
+	want.Forked = want.Forked && !way.AnyFork
 	most := want.And(unconfirmed)
 	named := got.Marks.And(client.Caveat{Unconfirmed: got.Refused || !want.Unconfirmed})
 	switch {
