@@ -54,9 +54,9 @@ func section(t *testing.T, name, title string) string {
 }
 
 func TestTheKnownIssuesAndTheMarksNameTheSameBugs(t *testing.T) {
-	const page = "docs/known-issues.md"
+	const page = "README.md"
 	marked, listed := markedWith(t, bugMark), map[string]bool{}
-	for _, issue := range knownIssue.FindAllStringSubmatch(section(t, page, "Open bugs"), -1) {
+	for _, issue := range knownIssue.FindAllStringSubmatch(section(t, page, "Known issues"), -1) {
 		listed[issue[1]] = true
 		if marked[issue[1]] == "" {
 			t.Errorf("%s is a known issue, but no test is marked with it", issue[1])
@@ -65,16 +65,6 @@ func TestTheKnownIssuesAndTheMarksNameTheSameBugs(t *testing.T) {
 	for bug, file := range marked {
 		if !listed[bug] {
 			t.Errorf("%s marks a test with %s, which %s does not list", file, bug, page)
-		}
-	}
-
-	summary := section(t, "README.md", "Known issues")
-	if !strings.Contains(summary, "]("+page+")") {
-		t.Errorf("the README's known issues do not link to %s", page)
-	}
-	for _, issue := range knownIssue.FindAllStringSubmatch(summary, -1) {
-		if !listed[issue[1]] {
-			t.Errorf("the README names %s, which %s does not list", issue[1], page)
 		}
 	}
 }

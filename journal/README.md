@@ -42,7 +42,7 @@ A bug's name gives the area or the check in which it was found.
 
 ### Open
 
-Each file says what was tried, or that nothing was. [The known issues](../docs/known-issues.md) list the same bugs for users.
+Each file says what was tried, or that nothing was. [The known issues](../README.md#known-issues) list the same bugs for users.
 
 - [store-7413](bugs/store-7413.md): A disk with no room to rewrite any file never frees erased bytes
 - [archive-7412](bugs/archive-7412.md): A restore that is killed can lose an edit of its last moment

@@ -97,7 +97,7 @@ if it has over 10,000 more folders and links than its files and distinct listing
 
 A loss may end only on the word of members who know which revision it was. The ledger is bounded, so beyond 1,024 it keeps no reference, and only the members' proofs still name the revision.
 If those proofs are damaged too, take two runs that differ only in which revision was lost, and in both of which the same one is written back. The ledger and the members are then the same in both, and the loss has ended in just one. So no rule can end it.
-Such a loss now keeps the verdict only `degraded`, since no read of it can fail. The other cases in [that limit](../docs/known-issues.md#limits) are not of that sort. They could end without a vote, but only by new rules of the ledger, and so at a new level.
+Such a loss now keeps the verdict only `degraded`, since no read of it can fail. The other cases in [that limit](../docs/limits.md) are not of that sort. They could end without a vote, but only by new rules of the ledger, and so at a new level.
 
 ## Wrong guesses
 

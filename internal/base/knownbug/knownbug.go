@@ -10,7 +10,7 @@
 // It must fail for its own reason: the mark has a regular expression, which the test's
 // output must match. If the test panics or hangs, the line that says so must match.
 // With KNOWN_BUGS=run in the environment the mark is ignored. Whatever a mark names has a file
-// in journal/bugs. A bug is listed in docs/known-issues.md, and a limit in docs/design.md.
+// in journal/bugs. A bug is listed in README.md, and a limit in docs/design.md.
 package knownbug
 
 import (
