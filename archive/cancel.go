@@ -21,3 +21,8 @@ func (a *Archive) Grant(ctx context.Context, w client.Writer) (*proof.Grant, err
 func (a *Archive) ReplaceOwner(ctx context.Context, owner proof.Key, keyIsNew bool) error {
 	return a.caller.ReplaceOwnerWith(ctx, owner, client.ReplaceOptions{Layout: a.layout(ctx), KeyIsNew: keyIsNew})
 }
+
+// BegunOrders is [client.Client.BegunOrders] for such a collection.
+func (a *Archive) BegunOrders(ctx context.Context) ([]client.Order, error) {
+	return a.caller.BegunOrders(ctx, a.layout(ctx))
+}

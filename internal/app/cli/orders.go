@@ -61,11 +61,11 @@ func (f *choiceFlags) choice() client.Choice {
 }
 
 // orders lists the orders that are picked. If the error is a [client.Caveat], the list is returned too.
-func (f *choiceFlags) orders(ctx context.Context, a *archive.Archive) ([]client.Order, error) {
+func (f *choiceFlags) orders(ctx context.Context, list func(context.Context) ([]client.Order, error)) ([]client.Order, error) {
 	if slices.Contains(f.Ignore, "") {
 		return nil, badInput("--ignore is empty, and would leave out every order")
 	}
-	orders, err := a.Orders(ctx)
+	orders, err := list(ctx)
 	for i, o := range orders {
 		if f.By != nil && [4]byte(f.By[:]) == o.Giver {
 			orders[i].Writer = *f.By
@@ -165,7 +165,7 @@ func sumUp(orders []orderResult) (lines []orderResult) {
 
 func (cmd *ordersCommand) Run(ctx context.Context, g *globals) error {
 	return g.connect(func(c *client.Client) error {
-		orders, err := cmd.orders(ctx, archive.New(c, g.timeout()))
+		orders, err := cmd.orders(ctx, archive.New(c, g.timeout()).Orders)
 		caveat, partial := errors.AsType[client.Caveat](err)
 		if !partial && err != nil {
 			return err
@@ -258,7 +258,7 @@ func (cmd *cancelCommand) cancelPicked(ctx context.Context, g *globals, c *clien
 		}
 	}
 	a := archive.New(c, g.timeout())
-	orders, failure := cmd.orders(ctx, a)
+	orders, failure := cmd.orders(ctx, withBegun(a))
 	if _, partial := errors.AsType[client.Caveat](failure); partial {
 		failure = fmt.Errorf(`%w: some blocks could not be listed or read, and may have such orders too; run this again, after "accept-gaps" if a gap has been written off`, client.ErrRefused)
 	} else if failure != nil {
@@ -279,6 +279,20 @@ func (cmd *cancelCommand) cancelPicked(ctx context.Context, g *globals, c *clien
 		}
 	}
 	return errors.Join(g.print(map[string]int{"cancelled": cancelled}, "cancelled %d orders", cancelled), cmp.Or(failure, err))
+}
+
+// withBegun returns [archive.Archive.Orders] with those that have only begun. It asks for those first, so as to miss none that is finished meanwhile.
+func withBegun(a *archive.Archive) func(context.Context) ([]client.Order, error) {
+	return func(ctx context.Context) ([]client.Order, error) {
+		begun, unsure := a.BegunOrders(ctx)
+		orders, err := a.Orders(ctx)
+		orders = append(orders, begun...)
+		slices.SortStableFunc(orders, func(a, b client.Order) int { return strings.Compare(a.Name, b.Name) })
+		if _, partial := errors.AsType[client.Caveat](unsure); unsure != nil && !partial && err == nil { // what is known can still be cancelled
+			unsure = client.Caveat{Unconfirmed: true}
+		}
+		return orders, cmp.Or(err, unsure)
+	}
 }
 
 // afterCancelling keeps a failure that follows a cancel from having an exit code which says that nothing was written.

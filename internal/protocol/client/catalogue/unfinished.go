@@ -8,25 +8,25 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-const (
-	unfinishedWait = 2 * time.Second
-	// maxUnfinishedPages is for each member, since a liar could go on for ever.
-	maxUnfinishedPages = 16
-)
+// maxUnfinishedPages is for each member, since a liar could go on for ever.
+const maxUnfinishedPages = 16
 
 // Unfinished returns proposals for a collection that some member of a cohort has voted for, and has seen no proof of.
-// Each is signed by a writer. The list may lack some, and have others twice.
-func Unfinished(link rpc.Link, v *proof.Verifier, route *wire.Route, collection proof.Key) (found []*proof.Proposal) {
-	ch, pages := &route.Charter, make(map[proof.Key]int)
+// Each is signed by a writer. The list may lack some, and have others twice. It is confirmed if t members have listed all that they have.
+func Unfinished(link rpc.Link, v *proof.Verifier, route *wire.Route, collection proof.Key, wait time.Duration) (found []*proof.Proposal, confirmed bool) {
+	ch, pages, ended := &route.Charter, make(map[proof.Key]int), 0
 	for seat, m := range ch.Members {
-		link.Ask(route.Contact(seat), &wire.ListPending{Prefix: ch.Prefix, Before: ch.Term + 1, Store: m.Store}, unfinishedWait)
+		link.Ask(route.Contact(seat), &wire.ListPending{Prefix: ch.Prefix, Before: ch.Term + 1, Store: m.Store}, wait)
 	}
-	for until := link.Now().Add(unfinishedWait); link.Waiting() > 0; {
+	for until := link.Now().Add(wait); link.Waiting() > 0; {
 		a, ok := link.Next(until)
 		if !ok {
 			break
 		}
 		page, err := rpc.As[*wire.Pending](a)
+		if err == nil && !page.More {
+			ended++
+		}
 		if err != nil || len(page.Proposals) == 0 {
 			continue
 		}
@@ -38,8 +38,8 @@ func Unfinished(link rpc.Link, v *proof.Verifier, route *wire.Route, collection 
 		if pages[a.From.ID]++; page.More && pages[a.From.ID] < maxUnfinishedPages {
 			next := *a.Request.(*wire.ListPending)
 			next.Pass(page.Proposals[len(page.Proposals)-1].Ref())
-			link.Ask(a.From, &next, unfinishedWait)
+			link.Ask(a.From, &next, wait)
 		}
 	}
-	return found
+	return found, ended >= v.Genesis().Threshold
 }

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternpost.org/lanternpost/internal/flow"
@@ -26,6 +27,8 @@ func (w *write) confirm(top item, gap bool) (proof.Verified, error) {
 		return proof.Verified{}, w.withGap(fmt.Errorf("%w: lost terms may have held something newer", ErrConflict), gap)
 	case top.isPending() || top.revision() != *w.confirms:
 		return proof.Verified{}, fmt.Errorf("%w: revision %v has been begun", ErrConflict, top.revision())
+	case w.lacksMemberOf(top.proven):
+		return proof.Verified{}, fmt.Errorf("%w: a member has left since revision %v, and may come back with a write that was cut short", ErrConflict, top.revision())
 	case !w.unanimous && w.yielded < maxYields && !w.hasMissedMember():
 		w.yielded++
 		return proof.Verified{}, errUnderWay
@@ -36,6 +39,11 @@ func (w *write) confirm(top item, gap bool) (proof.Verified, error) {
 		return proof.Verified{}, nil
 	}
 	return w.finish(top, nil)
+}
+
+// lacksMemberOf reports whether some member of a revision's term has no seat now. A handover can do without what it had pending.
+func (w *write) lacksMemberOf(v proof.Verified) bool {
+	return !v.IsZero() && slices.ContainsFunc(v.Proof().Charter.Members, func(m proof.Member) bool { return w.route.Charter.Seat(m.ID) < 0 })
 }
 
 // confirmSetbacks makes a confirmation wait about a second and a half in all for a silent member, as a home's reads do.

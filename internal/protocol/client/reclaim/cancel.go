@@ -23,7 +23,7 @@ var ErrTooManyStay = errors.New("too many of its versions would have to stay del
 //
 // It is one write, so a crash leaves all as it was, or as it is to be. A cancel ends all earlier orders, so it also restates those that stay.
 func (s *Sweep) Cancel(chosen func(writer proof.Key, stamped proof.Time) bool) (int, error) {
-	b := s.readToCancel(s.Only)
+	b, begun := s.readToCancel(s.Only)
 	if s.Judged = b.newest().Revision; b.err != nil {
 		return 0, b.err
 	}
@@ -57,7 +57,7 @@ func (s *Sweep) Cancel(chosen func(writer proof.Key, stamped proof.Time) bool) (
 	if !saved {
 		return 0, err
 	}
-	return n, cmp.Or(err, unread)
+	return n, errors.Join(cmp.Or(err, unread), b.outlasting(begun))
 }
 
 // hasAnyToBringBack is true with no order if an earlier cancel has found no room for the content, or a version has been replaced.

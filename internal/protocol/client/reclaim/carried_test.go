@@ -1,9 +1,11 @@
 package reclaim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"lanternpost.org/lanternpost/internal/protocol/client/quorum"
 	"lanternpost.org/lanternpost/internal/protocol/common/retention"
 	"lanternpost.org/lanternpost/proof"
 	"lanternpost.org/lanternpost/proof/prooftest"
@@ -78,7 +80,7 @@ func TestTheRecoveryKeyFinishesNoErasureThatIsNotDue(t *testing.T) {
 	s := d.sweep(letter)
 	d.signer, s.Writer = recovery, recovery.Key()
 	s.BegunErasure = func(string, proof.Revision) (proof.Revision, error) { return kept, nil }
-	if n, err := s.Cancel(nil); n != 1 || err != nil || d.contents(letter) != 4 {
+	if n, err := s.Cancel(nil); n != 1 || !errors.Is(err, quorum.ErrUnknown) || d.contents(letter) != 4 {
 		t.Errorf("%d orders are cancelled, and %d revisions left: %v", n, d.contents(letter), err)
 	}
 }
