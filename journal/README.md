@@ -44,6 +44,8 @@ A bug's name gives the area or the check in which it was found.
 
 Each file says what was tried, or that nothing was. [The known issues](../README.md#known-issues) list the same bugs for users.
 
+- [writes-7604](bugs/writes-7604.md): A confirmation misses an aborted write that only a former stand-in has
+- [writes-7602](bugs/writes-7602.md): An erasure that has its votes can outlast a cancel, if its order is no longer due
 - [store-7413](bugs/store-7413.md): A disk with no room to rewrite any file never frees erased bytes
 - [archive-7412](bugs/archive-7412.md): A restore that is killed can lose an edit of its last moment
 - [archive-7411](bugs/archive-7411.md): Nested folders with the same high revision number share an address
@@ -123,6 +125,10 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [writes-7605](bugs/writes-7605.md): `cancel --since` succeeded, and an aborted `delete` then erased the folder
+- [writes-7603](bugs/writes-7603.md): An `add` was confirmed while the only holder of an aborted write had no seat
+- [writes-7601](bugs/writes-7601.md): A cancel succeeded beside an erasure that it could not finish
+- [writes-7600](bugs/writes-7600.md): A copy that was given back after a handover was taken, but reported as refused
 - [archive-7410](bugs/archive-7410.md): The backup that the guide asked for was too little for a new owner
 - [archive-7307](bugs/archive-7307.md): after an accepted gap, what S3 deleted was never erased
 - [archive-7306](bugs/archive-7306.md): `cancel --recovery-key` could erase with no wait
