@@ -74,7 +74,7 @@ Now two quorums meet. The witnesses are the peers that are live or seated. A can
 | **Show the epoch to a sample of 64, as before, and require two thirds of it** | Chosen. It is exact up to 64 peers. Beyond that a half that is drawn at random misses all 43 holders once in 2^43 times. A partition is no such draw: a steward that reaches just half of the peers finds 43 of them in one sample of 245 (calculated), and samples again each heartbeat. To miss those, the restored stewards must then hear all of the other half, and none of this one. |
 | Return from the wait as soon as a later epoch is known | A steward that only lags would catch up, and then vote with no quorum behind it. So it leaves the wait early only if nobody can show it more. |
 
-A network with no peers has no witnesses, and cannot be told from a backup that was made before they joined. It waits for its operators, who give `--without-peers`. `up` gives that itself if no peer's folder holds an epoch.
+A network with no peers has no witnesses, and cannot be told from a backup that was made before they joined. It waits for its operators, who give `--without-peers`. `up` gives that itself if its peers have kept their folders and none holds an epoch, or if [all for whom the stewards wait are gone](bugs/outside-7200.md).
 The quorums meet only as far as the backup's witnesses are the present ones. Registrations and grants make epochs, but their commands wait only for the cohorts to take them up, and a `revoke` for a quorum in each. To lodge them too would let any owner keep the last decision unlodged, and so keep a cancellation from being confirmed.
 
 We meant to delete `lodge.go` once the ledger made the epochs. Its reading of transactions went, and so did the wait inside `Submit`. The rest stays: a heartbeat shows what a peer has seen and not what it has saved, so somebody must ask unless heartbeats gain that field, and levels 4 to 6 still need the stamp.

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"lanternpost.org/lanternpost/internal/app/localnet"
+	"lanternpost.org/lanternpost/internal/base/ports"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -54,4 +58,42 @@ func TestUpServesReadsAndGoesOnWithoutNoPeerThatCannotStart(t *testing.T) {
 		}
 	}
 	n.stranger(t).eventually("before", "get", "deed", "--allow-unconfirmed")
+}
+
+// Those that are late may hold the epochs which show that the stewards have come back from backups.
+func TestUpGoesOnWithoutNoPeerFromOutsideItsFolder(t *testing.T) {
+	slow.Test(t)
+	n := ownNetwork(t, "--peers", "1", "--stewards", "1")
+	n.owner(t).put("deed", "before")
+	var pool ports.Pool
+	defer pool.Release()
+	var outside []*localnet.Process
+	for range 2 {
+		dir := t.TempDir()
+		join := userOf(t, dir).command("join", n.owner(t).run("invite", "peer"), "--genesis", n.Genesis, "--listen", address(t, &pool))
+		p, err := localnet.Start(join, filepath.Join(t.TempDir(), "peer.log"))
+		check(t, err)
+		defer p.Stop(patience)
+		outside = append(outside, p)
+	}
+	for until := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		var status struct{ Peers int }
+		said, _ := n.owner(t).command("status", "--json").Output()
+		if json.Unmarshal(said, &status) == nil && status.Peers == 3 {
+			break
+		} else if time.Now().After(until) {
+			t.Fatalf("the peers have not joined: %s", said)
+		}
+	}
+	check(t, n.stop())
+	for _, p := range outside {
+		p.Stop(patience)
+	}
+	n.resume(t)
+	for _, node := range n.Nodes {
+		if slices.Contains(node.Argv, "--without-peers") {
+			t.Fatalf("%s goes on without them", node.Dir)
+		}
+	}
+	n.expectSaid(t, "waits for half of the peers")
 }

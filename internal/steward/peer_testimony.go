@@ -36,13 +36,20 @@ func (m machine) AwaitWitnesses(ctx context.Context) {
 // Attested implements comet.Machine. A decision is reported as done only once two thirds of
 // the witnesses hold an epoch for it, so a half includes some who do; see lodge.go.
 func (m machine) Attested() bool {
-	witnesses, heard := ledger.Query(m.read, (*ledger.State).Witnesses), 0
-	for _, peer := range witnesses {
-		if _, ok := m.testified.Get(peer); ok {
+	heard, unheard := m.callWitnesses()
+	return heard > 0 && heard >= len(unheard)
+}
+
+// callWitnesses counts the ledger's witnesses that have shown this steward their epochs, and names the others.
+func (s *steward) callWitnesses() (heard int, unheard []proof.Key) {
+	for _, peer := range ledger.Query(s.read, (*ledger.State).Witnesses) {
+		if _, ok := s.testified.Get(peer); ok {
 			heard++
+		} else {
+			unheard = append(unheard, peer)
 		}
 	}
-	return heard > 0 && 2*heard >= len(witnesses)
+	return heard, unheard
 }
 
 // allTestified is false of a ledger that has begun and expects nobody, since that may be a backup from before the peers joined.

@@ -21,6 +21,7 @@ var (
 	errTooOften   = fmt.Errorf("%w: over this sender's rate", wire.ErrBusy)
 	errForked     = fmt.Errorf("%w: this steward holds a second history, and takes no part", wire.ErrBusy)
 	errOldCouncil = fmt.Errorf("%w: this steward has not heard of the sender's council", wire.ErrMissing)
+	errNotWaiting = fmt.Errorf("%w: this steward does not wait for peers", wire.ErrMissing)
 	errNotAPeer   = fmt.Errorf("%w: only admitted peers may ask this", wire.ErrForbidden)
 )
 
@@ -74,6 +75,13 @@ func (s *steward) answer(from proof.Key, request wire.Message) (wire.Message, er
 		return s.second(from, m)
 	case *wire.Vouch:
 		return pass.Vouch(s.verifier, s.identity, from, m, s.Now())
+	case *wire.AskUnheard:
+		if s.engine.Waiting().Wait != wire.WaitForPeers { // so the ledger may not have been replayed
+			return nil, errNotWaiting
+		}
+		_, unheard := s.callWitnesses()
+		peers, more := stewardship.Page(unheard, wire.MaxUnheard)
+		return &wire.Unheard{Peers: peers, More: more}, nil
 	case *wire.ShowCouncil:
 		s.hearOfCouncil(m)
 		return new(wire.Done), nil

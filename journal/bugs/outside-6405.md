@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The stewards wait for half of the ledger's peers, and the deleted ones come back with new ids. `up` gave `--without-peers` only if no peer at all had an epoch.
 
-**Fix.** `up` asks the stewards what they wait for. If that is the peers, and every peer that is left has answered for a lease, it restarts them with `--without-peers`. If a peer cannot start, it may hold the epoch that gives a backup away, so `up` serves reads and says why.
+**Fix.** `up` asks the stewards what they wait for. If that is [only peers whose folders it has found gone](outside-7200.md), and every peer that is left has answered for a lease, it restarts them with `--without-peers`. If a peer cannot start, it may hold the epoch that gives a backup away, so `up` serves reads and says why.
 
 **Cost.** Such a start takes 23 s. If the stewards were also restored from backups, and only the deleted peers held a later epoch, nothing is left that could show it.
 

@@ -35,7 +35,8 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 		args := []string{string(node.Role), "--home", node.Dir, "--genesis", n.GenesisFor(node), "--listen", node.Listen}
 		if node.Role == localnet.Steward {
 			args = append(args, "--consensus", node.Consensus)
-			if n.PeersGone || !home.Unused(node.Dir) && !n.HasWitness() { // as when its founding was interrupted
+			// A founding that was interrupted has left no peer with an epoch. Folders that are gone show nothing of the kind.
+			if n.PeersGone || !home.Unused(node.Dir) && !n.HasWitness() && len(n.GonePeers()) == 0 {
 				args = append(args, "--without-peers")
 			}
 			for _, lost := range n.LostStewards {

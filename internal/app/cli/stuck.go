@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"lanternpost.org/lanternpost/internal/app/localnet"
@@ -39,12 +40,38 @@ func awaitStuck(ctx context.Context, n *localnet.Network) error {
 		})
 		switch {
 		case forPeers && allAnswered:
-			return errPeersGone
+			if others, known := awaitsOthers(link, stewards, answers, n.GonePeers()); others {
+				return noLedger(stewards, answers) // they may be late, and hold an epoch that the stewards lack
+			} else if known {
+				return errPeersGone
+			}
 		case forLedger && waited, forPeers && n.HasEndedPeer() && waited: // such a peer may hold an epoch that the stewards lack
-			return fmt.Errorf("%w. %s", errNoLedger, strings.TrimSuffix(strings.Join(council.ExplainAll(stewards, answers), " "), "."))
+			return noLedger(stewards, answers)
 		}
 		waited, allAnswered = forPeers || forLedger, forPeers && n.AllPeersAnswer(link, waitingTimeout)
 	}
+}
+
+func noLedger(stewards proof.Council, answers map[proof.Key]*wire.Waiting) error {
+	return fmt.Errorf("%w. %s", errNoLedger, strings.TrimSuffix(strings.Join(council.ExplainAll(stewards, answers), " "), "."))
+}
+
+// awaitsOthers reports whether a steward waits for a peer that is not among the gone, such as one that has joined from elsewhere.
+// That is not known if one of those who waited for peers does not say for which.
+func awaitsOthers(link rpc.Link, stewards proof.Council, answers map[proof.Key]*wire.Waiting, gone []proof.Key) (others, known bool) {
+	for _, steward := range stewards {
+		if answer := answers[steward.ID]; answer == nil || answer.Wait != wire.WaitForPeers {
+			continue
+		}
+		unheard, err := rpc.Call[*wire.Unheard](link, steward.Contact, new(wire.AskUnheard), waitingTimeout)
+		if err != nil {
+			return false, false
+		}
+		if unheard.More || slices.ContainsFunc(unheard.Peers, func(id proof.Key) bool { return !slices.Contains(gone, id) }) {
+			return true, true
+		}
+	}
+	return false, true
 }
 
 // blocks reports whether so many stewards are in some sort of wait that the rest have no quorum.

@@ -55,7 +55,8 @@ type Node struct {
 	Argv    []string `json:"-"` // of its latest start
 	Process *Process `json:"-"` // likewise; nil before the first
 
-	Successor proof.Key `json:"successor,omitzero"` // who has taken a steward's seat; it is kept since the address can change
+	Successor proof.Key   `json:"successor,omitzero"` // who has taken a steward's seat; it is kept since the address can change
+	Former    []proof.Key `json:"former,omitempty"`   // the ids that a peer had, whose folders were found gone
 }
 
 func (node *Node) contact() (proof.Contact, error) {
@@ -208,8 +209,8 @@ func (n *Network) resume() (err error) {
 			continue
 		}
 		// A peer whose folder is gone comes back as a new one. A damaged one will say so itself.
-		if secret, err := home.Identity(node.Dir); err == nil {
-			node.ID = secret.Key()
+		if secret, err := home.Identity(node.Dir); err == nil && secret.Key() != node.ID {
+			node.ID, node.Former = secret.Key(), append(node.Former, node.ID)
 		}
 	}
 	n.findLostStewards()

@@ -187,3 +187,14 @@ func (n *Network) checkExcusable(node *Node) error {
 func (n *Network) HasWitness() bool {
 	return slices.ContainsFunc(n.All(Peer), func(peer *Node) bool { return home.MayWitness(peer.Dir) })
 }
+
+// GonePeers returns the ids of the peers whose folders have been found gone, at this start or an earlier one, and have not been put back.
+func (n *Network) GonePeers() (gone []proof.Key) {
+	peers := n.All(Peer)
+	for _, peer := range peers {
+		gone = append(gone, peer.Former...)
+	}
+	return slices.DeleteFunc(gone, func(id proof.Key) bool {
+		return slices.ContainsFunc(peers, func(peer *Node) bool { return peer.ID == id })
+	})
+}
