@@ -1,6 +1,6 @@
 # The retention leaves out the leaps of the date
 
-**What ships.** From level 8 the ledger keeps each step that its date has taken over time in which it did not run. Members count an order's wait without those steps, the ledger does so for an added recovery key, and clients add them to the stamps that were dated early.
+**What ships.** From level 8 the ledger keeps each step that its date has taken over time in which it did not run, or could agree on no block. Members count an order's wait without those steps, the ledger does so for an added recovery key, and clients add them to the stamps that were dated early.
 
 ## The problem
 
@@ -30,6 +30,26 @@ It must never count a date without the leap that led to it.
 | Ask when the date strays from the member's own clock | One that was cut off through the whole hold sees nothing stray. |
 | **Fold the list's edition into the one that a lease has for spent quotas** | Chosen. A lease's date counts only if the member has both lists of that edition. It costs nothing while neither changes. |
 
+## Stalls
+
+A steward that is alive counts running time even when no block can be made. So a lost quorum was no leap, though nobody could cancel in it ([stewards-7201](bugs/stewards-7201.md)).
+Stewards ask for a block in each lease even when idle. A gap between two blocks is therefore a stall if it is over two leases, and over a lease and 5 s: 10 s under `up`, and 40 s with the public timing.
+
+| option | verdict |
+|---|---|
+| Count waits in the ledger's uptime | Members know only dates, and an idle ledger would count half of its time. |
+| Stop the running time in a stall | Every timer goes by it, and it is released. |
+| Leave out the gap beyond a lease | A block's time is that of the votes on the one before. So a key that is added just after a stall can be dated before it, and would gain that lease. |
+| **Leave out the whole gap, as a leap** | Chosen. Each stall lengthens a wait by up to a lease more than it lasted. |
+
+A steward's leases carry a date that runs on between blocks. Once the gap is a stall it folds a fixed bit into their editions, and members neither count that date nor fetch anything.
+A stall can fall within a hold, so a date can be early by two leaps, and clients add both.
+
+## A client's clock
+
+A client judges orders by its own clock, so that `next` is a time that a user can wait for. The ledger's date never goes back, so after fast clocks were put right no order seemed due ([stewards-7202](bugs/stewards-7202.md)).
+The stewards now tell their date with the leaps, and the client takes its lead off the time at which an order is due. It goes by the earliest date that it hears, so no liar can hurry it. Nothing else goes by that date: a chunk's age is by its writer's clock.
+
 ## Recovery keys
 
 A key's date cannot be judged by the list, since a key that has worked for years would stop when old leaps are joined, or the retention is changed. The owner's key could then withdraw it. So the ledger issues the entry again without the date when the key has waited, and members go by that alone.
@@ -42,5 +62,7 @@ We first thought of delaying a key at the members. That is no cure: the ledger w
 ## What is left
 
 - The ledger runs for a moment before it hears the clocks, and cannot tell where in its blocks the outage lay. So `--since` takes the stamps of the last lease before an outage for ones after it.
-- Below level 8, a steward that lies or runs `73da3cd6` can hand in a key during a hold.
+- A stall that is too short to be told from an idle ledger counts as waiting. So do the first two leases of a longer one, for an order that falls due in them.
+- Below level 8, a steward that lies or runs `73da3cd6` can [hand in a key during a hold](bugs/stewards-7203.md).
+- Slow clocks that are put right look like an outage, so [earlier orders keep their old dates](bugs/stewards-7204.md).
 - A raise during a hold knows nothing of an earlier hold, nor any raise of the outages that were too short for one. Those count as waiting, as they did.

@@ -108,7 +108,7 @@ type Lease struct {
 	Directory   proof.Term         // the newest edition
 	Registry    uint64             // the registry's version
 	Date        proof.Time         // the ledger's, by which orders to prune fall due
-	Spent       uint64             // the edition of the steward's [Spent]; from level 8, exclusive-or that of its [Leaps]
+	Spent       uint64             // the edition of the steward's [Spent]; from level 8, exclusive-or that of its [Leaps], and perhaps [InStall]
 	Reached     uint64             // the highest mark that the steward has heard of the sender's store
 	ReachedBy   *proof.Signature   // the sender's own on that, if it is beyond the mark in the heartbeat and the steward still has it
 	Peer        *record.Peer       // nil if the sender was never admitted, or is forgotten

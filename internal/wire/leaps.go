@@ -3,6 +3,7 @@ package wire
 import (
 	"lanternpost.org/lanternpost/internal/base/codec"
 	"lanternpost.org/lanternpost/internal/wire/record"
+	"lanternpost.org/lanternpost/proof"
 )
 
 func init() {
@@ -20,9 +21,15 @@ func (*AskLeaps) Code(*codec.Coder) {}
 type Leaps struct {
 	Level record.Level // in force
 	Leaps record.Leaps
+	Date  proof.Time // of its last block
 }
 
 func (m *Leaps) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Level)
 	m.Leaps.Code(c)
+	codec.Uint(c, &m.Date)
 }
+
+// InStall is folded into a lease's editions, from level 8, by a steward that has long seen no block.
+// Its date has then run on over time that the next blocks will make a leap of. Editions are digests, so none differs from another by this.
+const InStall uint64 = 1 << 63

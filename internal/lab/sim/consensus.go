@@ -67,6 +67,9 @@ func (c *consensus) round() {
 	}
 	now := proof.At(c.origin.Add(c.now))
 	due, ok := c.state.NextDeadline()
+	if idle := c.state.Now().Add(c.genesis.Timing.Lease); len(c.log) > 0 && (!ok || idle < due) { // as real stewards do
+		due, ok = idle, true
+	}
 	if len(present) < c.genesis.Stewards.Quorum() || len(c.mempool) == 0 && !c.wanted && !(ok && due <= now) {
 		return
 	}

@@ -9,7 +9,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A Leap is a step of the ledger's date, over time in which the ledger was not seen to run: the stewards were off,
+// A Leap is a step of the ledger's date, over time in which the ledger was not seen to run: the stewards were off or had no quorum,
 // or their clocks were set ahead. Nobody could cancel an order in that time, so no wait counts it. See journal/leaps.md.
 type Leap struct {
 	Since    proof.Time // the dates from this one up to From may be early, by the length of the leap
@@ -33,9 +33,6 @@ func (ls *Leaps) Code(c *codec.Coder) { codec.List(c, (*[]Leap)(ls), MaxLeaps) }
 
 // With returns the leaps with a later one added. To make room it joins the two that are closest, which can only lengthen a wait.
 func (ls Leaps) With(next Leap) Leaps {
-	if len(ls) > 0 {
-		next.Since = max(next.Since, ls[len(ls)-1].To)
-	}
 	all := append(slices.Clone(ls), next)
 	if len(all) <= MaxLeaps {
 		return all
@@ -46,7 +43,7 @@ func (ls Leaps) With(next Leap) Leaps {
 			closest = i
 		}
 	}
-	all[closest-1].To = all[closest].To
+	all[closest-1].Since, all[closest-1].To = min(all[closest-1].Since, all[closest].Since), all[closest].To
 	return slices.Delete(all, closest, closest+1)
 }
 
@@ -73,13 +70,15 @@ func (ls Leaps) Before(date proof.Time, period proof.Duration) proof.Time {
 }
 
 // Latest returns the latest that a true clock can have shown at a date of the ledger's.
+// A date can be early by several leaps, as by a stall during a hold and by the hold itself.
 func (ls Leaps) Latest(date proof.Time) proof.Time {
+	latest := date
 	for _, l := range ls {
 		if l.Since <= date && date < l.To {
-			return min(date+l.To-l.From, l.To)
+			latest = min(latest+l.To-l.From, l.To)
 		}
 	}
-	return date
+	return latest
 }
 
 // Edition changes with the leaps, and is zero if there are none.

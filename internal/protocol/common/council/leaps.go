@@ -10,7 +10,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// Leaps returns where the ledger's date has leapt, by the word of a quorum of the stewards.
+// Leaps returns where the ledger's date has leapt, by the word of a quorum of the stewards. Its date is the earliest that any has told, so the ledger has reached it.
 // The reply is empty if too few of them run a release that can tell, and the network is then below level 8.
 func Leaps(link rpc.Link, v *proof.Verifier) (*wire.Leaps, error) {
 	stewards := v.Council()
@@ -20,7 +20,15 @@ func Leaps(link rpc.Link, v *proof.Verifier) (*wire.Leaps, error) {
 			return new(wire.Leaps), err
 		}
 	}
-	return concurAmong(link, asked, stewards.Quorum(), new(wire.AskLeaps), nil, func(m *wire.Leaps) proof.Hash { return proof.Digest("reply", m) })
+	earliest := proof.Time(math.MaxInt64)
+	told, err := concurAmong(link, asked, stewards.Quorum(), new(wire.AskLeaps), nil, func(m *wire.Leaps) proof.Hash {
+		earliest = min(earliest, m.Date)
+		return proof.Digest("reply", &wire.Leaps{Level: m.Level, Leaps: m.Leaps})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Leaps{Level: told.Level, Leaps: told.Leaps, Date: earliest}, nil
 }
 
 // supporting returns the stewards that say that their release supports a level, or all of them once an honest one says that it is in force.

@@ -32,3 +32,21 @@ func TestOnlyUpgradedStewardsAreAskedForTheLeaps(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStewardAloneMovesTheDateAhead(t *testing.T) {
+	for liar := range 4 {
+		net := prooftest.New(5, 7)
+		net.Genesis.Rules = int(record.Level8)
+		link := rpctest.NewLink(time.Now(), time.Minute, func(to proof.Contact, _ wire.Message) (wire.Message, time.Duration) {
+			seat := net.Genesis.Stewards.Seat(to.ID)
+			date := proof.Time(100 + seat)
+			if seat == liar {
+				date = 1e15
+			}
+			return &wire.Leaps{Level: record.Level8, Date: date}, time.Duration(1+seat) * time.Millisecond
+		})
+		if told, err := Leaps(link, net.Verifier()); err != nil || told.Date < 100 || told.Date > 103 {
+			t.Errorf("when steward %d lies: %+v, %v", liar, told, err)
+		}
+	}
+}

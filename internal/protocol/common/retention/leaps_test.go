@@ -31,3 +31,16 @@ func TestAClientAllowsForALeap(t *testing.T) {
 		}
 	}
 }
+
+// The stewards' clocks were a year ahead, and the date never goes back. The retention is a minute.
+func TestAClientWhoseClockIsBehindTheLedgerFindsOrdersDue(t *testing.T) {
+	const second, now = 1000, proof.Time(1e12)
+	const stamp = now + 365*86400*second
+	entry := &record.Collection{Guard: record.Guard{Retention: record.Retention{Chosen: true, Period: proof.Duration(time.Minute)}}}
+	for waited, want := range map[proof.Time]bool{59 * second: false, 60 * second: true} {
+		r := ForClient(entry, new(proof.LocalTiming()), now, &wire.Leaps{Level: record.Level8, Date: stamp + waited})
+		if due, _ := r.Due(Order{Stamped: stamp}); r.HasWaited(stamp) != want || due != now+60*second-waited {
+			t.Errorf("after %d ms by the ledger's date, the order is due in %d ms", waited, due-now)
+		}
+	}
+}

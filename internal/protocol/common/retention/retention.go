@@ -90,6 +90,8 @@ type Rules struct {
 
 	// Leaps are for a client, whose Date is its own clock's. A member's Date has them taken out already.
 	Leaps record.Leaps
+	// Lead is for a client too: how far the ledger's date is known to be ahead of its clock, as after clocks that were fast have been put right.
+	Lead proof.Time
 	// PutOff is set for a member below level 8, where the ledger cannot show how long an order has stood. No order is then due.
 	PutOff bool
 }
@@ -119,7 +121,7 @@ func (r Rules) Given(o Order) proof.Time {
 
 // Due returns when an order will have waited long enough, or false if its wait has not begun. An outage of the stewards is no part of a wait.
 func (r Rules) Due(o Order) (proof.Time, bool) {
-	return r.Leaps.Latest(r.Leaps.After(o.Stamped, r.Period())), o.Stamped != 0
+	return r.Leaps.Latest(r.Leaps.After(o.Stamped, r.Period())) - r.Lead, o.Stamped != 0
 }
 
 // ForClient returns the rules at a time by a client's own clock. The stewards have told of the leaps.
@@ -128,7 +130,7 @@ func ForClient(entry *record.Collection, timing *proof.Timing, now proof.Time, t
 		entry = new(*entry)
 		entry.RecoveryFrom = max(told.Leaps.Latest(entry.RecoveryDue(timing, told.Leaps)), now.Add(timing.Heartbeat))
 	}
-	return Rules{Entry: entry, Timing: timing, Date: now, Leaps: told.Leaps}
+	return Rules{Entry: entry, Timing: timing, Date: now, Leaps: told.Leaps, Lead: max(told.Date-now, 0)}
 }
 
 // Exempt reports whether a key may erase without an order, and without a wait.

@@ -27,18 +27,19 @@ type calendar struct {
 }
 
 // heedEditions takes the date of a steward's lease if the peer has the lists that go with it, and otherwise fetches them.
-// So no date is ever counted without a leap that led to it.
+// So no date is ever counted without a leap that led to it, nor one that has run on in a stall.
 func (a *Agent) heedEditions(task rpc.Task, from proof.Contact, lease *wire.Lease) {
 	c := &a.calendars
 	c.mu.Lock()
 	known := c.bySteward[from.ID]
-	current := a.spent.edition(from.ID)^known.edition == lease.Spent
+	held := a.spent.edition(from.ID) ^ known.edition
+	current, stalled := held == lease.Spent, held^wire.InStall == lease.Spent
 	if current && lease.Level >= record.Level8 {
 		known.date = lease.Date
 		c.bySteward[from.ID] = known
 	}
 	c.mu.Unlock()
-	if current {
+	if current || stalled {
 		return
 	}
 	a.background(task, "spent/"+from.ID.String(), func(link rpc.Link) { a.followSpent(link, from) })

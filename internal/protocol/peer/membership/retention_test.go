@@ -56,3 +56,19 @@ func TestBelowLevel8AMemberCarriesOutNoOrder(t *testing.T) {
 		}
 	})
 }
+
+// The retention is a minute. The stewards' dates run on while they can agree on no block.
+func TestAMemberCountsNoDateThatHasRunOnInAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const second, stamp = 1000, proof.Time(1e12)
+		s := newStage(t)
+		entry := &record.Collection{Guard: record.Guard{Retention: record.Retention{Chosen: true, Period: proof.Duration(time.Minute)}}}
+		for _, editions := range []uint64{wire.InStall, 0} {
+			lease := &wire.Lease{Level: record.Level8, Date: stamp + 90*second, Spent: editions}
+			s.say(time.Minute, lease, lease, lease, lease)
+			if due := s.Rules(entry).HasWaited(stamp); due != (editions == 0) {
+				t.Errorf("with the editions %x, whether the order is due is %v", editions, due)
+			}
+		}
+	})
+}

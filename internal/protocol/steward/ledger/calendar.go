@@ -61,7 +61,7 @@ func (s *State) when(t proof.Time) proof.Time {
 // followWall moves the date toward the wall time, after some running time has elapsed.
 // A date that is ahead runs at half speed until the two meet.
 func (s *State) followWall(elapsed proof.Time) {
-	defer s.noteLeap(s.calendar.date)
+	defer s.noteLeap(s.calendar.date, elapsed)
 	switch cal := &s.calendar; {
 	case s.history.epochs == 0: // nothing has been dated yet
 		cal.date = cal.wall

@@ -130,6 +130,7 @@ func (s *State) recoveryDue(cl *Collection) proof.Time {
 
 // nextRecovery returns the running time at which the next recovery key that waits will begin to work.
 // Transactions are checked by the date of the last block, so an idle ledger needs a block then.
+// From level 8 it also needs one in each lease until then, since no stall counts.
 func (s *State) nextRecovery() (at proof.Time, ok bool) {
 	for _, cl := range s.registry.byVersion {
 		if cl.RecoveryFrom <= s.recoveryDate() {
@@ -138,6 +139,9 @@ func (s *State) nextRecovery() (at proof.Time, ok bool) {
 		if due := s.clock.now + max(s.recoveryDue(cl)-s.Date(), 0); !ok || due < at {
 			at, ok = due, true
 		}
+	}
+	if s.Level() >= record.Level8 {
+		at = min(at, s.clock.now.Add(s.timing.Lease))
 	}
 	return at, ok
 }

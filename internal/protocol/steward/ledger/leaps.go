@@ -10,7 +10,7 @@ import (
 	"lanternpost.org/lanternpost/proof"
 )
 
-// A leapLog remembers, from level 8, where the date has leapt, so that the retention can be counted in running time.
+// A leapLog remembers, from level 8, where the date has leapt or the ledger has stalled, so that the retention counts only time in which it worked.
 type leapLog struct {
 	began proof.Time // the date at which the level rose; zero if the network was founded at it
 	past  record.Leaps
@@ -68,8 +68,24 @@ func (s *State) noteLag() {
 	}
 }
 
-// noteLeap is called whenever the date may have moved from an offset, or the wall time has.
-func (s *State) noteLeap(old record.Offset) {
+// leastDelay is how late a block may always be. It allows for a dead proposer and a slow disk where leases are short.
+const leastDelay = proof.Duration(5 * time.Second)
+
+// IsStall reports whether so long a time without a block shows that the stewards could not agree on one.
+// They ask for a block in each lease even when the ledger is idle, and it has as long again to come.
+func (s *State) IsStall(gap time.Duration) bool {
+	return s.Level() >= record.Level8 && gap > (s.timing.Lease+max(s.timing.Lease, leastDelay)).Std()
+}
+
+// noteLeap is called whenever the date may have moved from an offset, or the wall time has, after some running time has elapsed.
+//
+// A stall is left out whole. A block's time is that of the votes on the one before, so the first block after a stall can be dated at its start.
+func (s *State) noteLeap(old record.Offset, elapsed proof.Time) {
+	if last := s.clock.now - elapsed; s.history.epochs > 0 && s.IsStall(s.clock.now.Std().Sub(last.Std())) {
+		from := old.From(last)
+		s.leaps.past = s.leaps.past.With(record.Leap{Since: from, From: from, To: min(old, s.calendar.date).From(s.clock.now)})
+		s.indexLeaps()
+	}
 	switch l := &s.leaps; {
 	case s.Level() < record.Level8:
 	case s.calendar.date > old && s.history.epochs > 0:

@@ -90,7 +90,9 @@ func (s *Server) Answer(from proof.Key, request wire.Message) (wire.Message, err
 	case *wire.ListSpent:
 		return s.Spent(), nil
 	case *wire.AskLeaps:
-		return ledger.Query(s.Read, func(l *ledger.State) *wire.Leaps { return &wire.Leaps{Level: l.Level(), Leaps: l.Leaps()} }), nil
+		return ledger.Query(s.Read, func(l *ledger.State) *wire.Leaps {
+			return &wire.Leaps{Level: l.Level(), Leaps: l.Leaps(), Date: l.Date()}
+		}), nil
 	}
 	return nil, fmt.Errorf("%w: this is a steward", wire.ErrUnsupported)
 }
@@ -111,8 +113,11 @@ func (s *Server) heartbeat(from proof.Key, m *wire.Heartbeat) (*wire.Lease, erro
 		table, _ := l.Directory()
 		reply.Epoch, reply.Directory, reply.Registry = status.Epoch, table.Edition().Term, status.Registry
 		reply.Level, reply.NextLevel = l.Level(), l.Levels().Next
-		reply.Date = l.Date().Add(proof.Duration(now.Sub(s.LastBlock())))
-		reply.Spent ^= l.LeapsEdition()
+		sinceBlock := now.Sub(s.LastBlock())
+		reply.Date = l.Date().Add(proof.Duration(sinceBlock))
+		if reply.Spent ^= l.LeapsEdition(); l.IsStall(sinceBlock) {
+			reply.Spent ^= wire.InStall
+		}
 		peer, known := l.Peer(from)
 		if !known || m.Runs.TooOldFor(l.Level()) {
 			return
