@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -37,6 +38,14 @@ func TestUpResumesThoughMostPeersHaveLostTheirFolders(t *testing.T) {
 	}
 	n.resume(t)
 	n.expectSaid(t, "whose folders are gone")
+	if !n.wentWithoutPeers(t) {
+		t.Error("the steward's log does not say that it went on without them")
+	}
+	for _, node := range n.Nodes {
+		if slices.Contains(node.Argv, "--without-peers") {
+			t.Errorf("%s would not wait for the peers at its next start either", node.Dir)
+		}
+	}
 	n.stranger(t).eventually("before", "get", "deed", "--allow-unconfirmed")
 	n.owner(t).put("another", "after")
 }
@@ -52,11 +61,7 @@ func TestUpServesReadsAndGoesOnWithoutNoPeerThatCannotStart(t *testing.T) {
 	}
 	n.resume(t)
 	n.expectSaid(t, "the network takes no writes")
-	for _, node := range n.Nodes {
-		if slices.Contains(node.Argv, "--without-peers") {
-			t.Errorf("%s goes on without them", node.Dir)
-		}
-	}
+	n.expectPeersAwaited(t)
 	n.stranger(t).eventually("before", "get", "deed", "--allow-unconfirmed")
 }
 
@@ -90,10 +95,20 @@ func TestUpGoesOnWithoutNoPeerFromOutsideItsFolder(t *testing.T) {
 		p.Stop(patience)
 	}
 	n.resume(t)
-	for _, node := range n.Nodes {
-		if slices.Contains(node.Argv, "--without-peers") {
-			t.Fatalf("%s goes on without them", node.Dir)
-		}
-	}
+	n.expectPeersAwaited(t)
 	n.expectSaid(t, "waits for half of the peers")
+}
+
+func (n *network) wentWithoutPeers(t *testing.T) bool {
+	t.Helper()
+	log, err := os.ReadFile(filepath.Join(n.dir, "logs", "steward-1.log"))
+	check(t, err)
+	return bytes.Contains(log, []byte("as --without-peers says"))
+}
+
+func (n *network) expectPeersAwaited(t *testing.T) {
+	t.Helper()
+	if n.wentWithoutPeers(t) {
+		t.Error("the steward goes on without the peers")
+	}
 }

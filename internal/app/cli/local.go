@@ -25,6 +25,8 @@ const startPatience = 3 * time.Minute
 // pollInterval is how long a command rests before it looks or tries again.
 const pollInterval = 100 * time.Millisecond
 
+const withoutPeers = "--without-peers"
+
 // startNodes runs this same program as each of the nodes.
 func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 	program, err := os.Executable()
@@ -37,7 +39,7 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 			args = append(args, "--consensus", node.Consensus)
 			// A founding that was interrupted has left no peer with an epoch. Folders that are gone show nothing of the kind.
 			if n.PeersGone || !home.Unused(node.Dir) && !n.HasWitness() && len(n.GonePeers()) == 0 {
-				args = append(args, "--without-peers")
+				args = append(args, withoutPeers)
 			}
 			for _, lost := range n.LostStewards {
 				if lost.Name != node.Name {
@@ -52,6 +54,8 @@ func startNodes(n *localnet.Network, nodes []*localnet.Node) error {
 		if err := n.Start(node, cmd); err != nil {
 			return err
 		}
+		// Scripts start a node again by these, and what was known of the peers holds for this start alone.
+		node.Argv = slices.DeleteFunc(slices.Clone(node.Argv), func(arg string) bool { return arg == withoutPeers })
 	}
 	return nil
 }

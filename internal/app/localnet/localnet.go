@@ -52,8 +52,8 @@ type Node struct {
 	Consensus string    `json:"consensus,omitempty"` // host:port, for a steward
 
 	Dir     string   `json:"-"`
-	Argv    []string `json:"-"` // of its latest start
-	Process *Process `json:"-"` // likewise; nil before the first
+	Argv    []string `json:"-"` // what starts it again
+	Process *Process `json:"-"` // of its latest start; nil before the first
 
 	Successor proof.Key   `json:"successor,omitzero"` // who has taken a steward's seat; it is kept since the address can change
 	Former    []proof.Key `json:"former,omitempty"`   // the ids that a peer had, whose folders were found gone
