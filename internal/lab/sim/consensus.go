@@ -67,10 +67,9 @@ func (c *consensus) round() {
 	}
 	now := proof.At(c.origin.Add(c.now))
 	due, ok := c.state.NextDeadline()
-	if idle := c.state.Now().Add(c.genesis.Timing.Lease); len(c.log) > 0 && (!ok || idle < due) { // as real stewards do
-		due, ok = idle, true
-	}
-	if len(present) < c.genesis.Stewards.Quorum() || len(c.mempool) == 0 && !c.wanted && !(ok && due <= now) {
+	// Real stewards make a block in each lease even when idle, or the gap would be a stall.
+	idle := len(c.mempool) == 0 && !c.wanted && !(ok && due <= now)
+	if len(present) < c.genesis.Stewards.Quorum() || idle && (len(c.log) == 0 || now < c.state.Now().Add(c.genesis.Timing.Lease)) {
 		return
 	}
 	c.log = append(c.log, block{time: now, txs: c.mempool})
@@ -80,7 +79,11 @@ func (c *consensus) round() {
 	c.record(last.outcome)
 	c.judgeHorizons()
 	for _, s := range present {
-		s.do(c.upTo(c.conditions.delay), s.catchUp)
+		if idle { // it brings nothing whose timing matters, so no chance is drawn
+			s.do(c.conditions.delay, s.catchUp)
+		} else {
+			s.do(c.upTo(c.conditions.delay), s.catchUp)
+		}
 	}
 }
 
