@@ -44,6 +44,8 @@ A bug's name gives the area or the check in which it was found.
 
 Each file says what was tried, or that nothing was. [The known issues](../README.md#known-issues) list the same bugs for users.
 
+- [stewards-7204](bugs/stewards-7204.md): Orders that are given while most stewards' clocks are slow keep their old dates
+- [stewards-7203](bugs/stewards-7203.md): Below level 8, an old or lying steward can hand in a recovery key that works early
 - [writes-7604](bugs/writes-7604.md): A confirmation misses an aborted write that only a former stand-in has
 - [writes-7602](bugs/writes-7602.md): An erasure that has its votes can outlast a cancel, if its order is no longer due
 - [store-7413](bugs/store-7413.md): A disk with no room to rewrite any file never frees erased bytes
@@ -125,6 +127,9 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [stewards-7202](bugs/stewards-7202.md): `gc` frees nothing after clocks that were ahead are put right
+- [stewards-7201](bugs/stewards-7201.md): Time in which the stewards have no quorum counts as retention
+- [outside-7200](bugs/outside-7200.md): `up` forks a restored ledger when peers from outside its folder are late
 - [writes-7605](bugs/writes-7605.md): `cancel --since` succeeded, and an aborted `delete` then erased the folder
 - [writes-7603](bugs/writes-7603.md): An `add` was confirmed while the only holder of an aborted write had no seat
 - [writes-7601](bugs/writes-7601.md): A cancel succeeded beside an erasure that it could not finish
