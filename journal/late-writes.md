@@ -73,4 +73,4 @@ To note each write before it is sent would also cover a process that is killed w
 ## How it is tested
 
 `model/late.pml` has three scenes across any number of handovers, with twelve planted bugs. It is searched for 3 of 4; the search for 5 of 7 was stopped after a minute. It leaves out gaps, and the finishing of a copy.
-In the simulator's sweeps, writers are held between their votes and their proof, and a sweep that does not seal is caught by seed 30. Its judge also looks for a write that is proven again above its replacement, but no bug has been planted for that.
+In the simulator's sweeps, writers are held between their votes and their proof, and a sweep that does not seal is caught. Its judge also finds [a write that is proven again above its replacement](judging-wishes.md) if the look for copies is left out.

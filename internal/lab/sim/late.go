@@ -25,7 +25,7 @@ func (l *heldLink) Ask(to proof.Contact, request wire.Message, timeout time.Dura
 
 // mayHold returns the link for one write, which with some chance is held for long enough for orders to come due.
 func (s *shelf) mayHold(name string) rpc.Link {
-	if s.client == s.judge.deputy.client && s.chance(0.6) {
+	if s.client == s.judge.deputy.client && s.judge.deputy.stalls && s.chance(0.6) {
 		return &heldLink{s.t.Link(), s.awaitRevocation}
 	} else if name != sweptFolder && name != sweptCopy || !s.chance(0.15) {
 		return s.t.Link()

@@ -19,9 +19,10 @@ const ordersFrom = 1000
 // A deputy is the client that writes with the second key.
 type deputy struct {
 	*client
-	busy bool // in a call
-	held bool // in one that has its votes, and has yet to send its proof
-	idle bool // it begins none
+	stalls bool // during this grant, some call will be held
+	busy   bool // in a call
+	held   bool // in one that has its votes, and has yet to send its proof
+	idle   bool // it begins none
 }
 
 // playOrders is [Sweeps] with a second key that deletes and prunes, and is revoked and granted again. The owner cancels in whole,
@@ -118,7 +119,7 @@ func (s *shelf) grantAndRevoke(late bool) {
 		if j.deputy.idle, j.deputy.held = len(j.revoked) > 0 && s.chance(0.8), false; j.deputy.idle {
 			s.t.sleep(s.retention.Std() + 15*time.Second)
 		}
-		j.deputy.idle = false
+		j.deputy.idle, j.deputy.stalls = false, s.chance(0.6)
 		latest := s.now + 3*time.Second + s.upTo(2*turmoil)
 		if !insist(func() bool { return j.deputy.held || s.now >= latest }) || !insist(func() bool { return s.listSecondKey(false) }) {
 			return

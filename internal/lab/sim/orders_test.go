@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -31,6 +32,20 @@ func TestOnlyWhatUsersAskedForIsErased(t *testing.T) {
 	}
 	if len(missing) > 0 && !*hunt {
 		t.Errorf("no run had the events %q", missing)
+	}
+}
+
+// The first seed that shows it is 1035. Any change of the protocol may move that, so the test goes on until one does.
+func TestAnOrderThatLandsAfterTheNextGrantStaysVoid(t *testing.T) {
+	slow.Test(t)
+	if knownbug.Open(t, "erasing-7700", "against the users' wishes: .*was void") {
+		return
+	}
+	late := func(seed uint64, trace io.Writer) Result { return playOrders(seed, trace, true) }
+	for first := 0; first < 200 && !t.Failed(); first += 4 {
+		for _, v := range orderSeeds(late, first, 4).Violations {
+			t.Errorf("seed %d: %s", v.Seed, v.Detail)
+		}
 	}
 }
 
