@@ -191,7 +191,10 @@ func (m *mender) content(tree *diskTree, files []Entry, lists source) error {
 			return err
 		}
 		defer file.Close()
-		return m.blob(e.content, io.NewSectionReader(file, 0, min(e.Size, info.Size())), lists, e.undigested)
+		if err := m.blob(e.content, io.NewSectionReader(file, 0, min(e.Size, info.Size())), lists, e.undigested); err != nil || len(m.wanted) == 0 {
+			return err
+		}
+		return m.cutAnew(io.NewSectionReader(file, 0, info.Size()), e.undigested) // bytes may have been inserted or removed
 	}
 	var pack bytes.Buffer
 	for _, e := range files {
@@ -218,15 +221,7 @@ func (m *mender) blob(b blob, copied *io.SectionReader, lists source, isObject b
 		}
 		return err
 	case m.missing[b.ChunkID]: // a list that is lost can only be made as its writer made it
-		anew := blobWriter{save: m.save}
-		if isObject {
-			anew.lead = objectLeadBytes
-		}
-		err := anew.readFrom(copied)
-		if err == nil {
-			_, err = anew.finish()
-		}
-		return err
+		return m.cutAnew(copied, isObject)
 	}
 	data, err := lists.get(b)
 	if err != nil {
@@ -236,6 +231,19 @@ func (m *mender) blob(b blob, copied *io.SectionReader, lists source, isObject b
 	for i, at := 0, int64(0); i < len(parts) && err == nil && at < copied.Size(); i++ {
 		err = m.blob(parts[i], io.NewSectionReader(copied, at, parts[i].size), lists, isObject)
 		at += parts[i].size
+	}
+	return err
+}
+
+// cutAnew cuts a copy by its content, as a writer does.
+func (m *mender) cutAnew(copied io.Reader, isObject bool) error {
+	anew := blobWriter{save: m.save}
+	if isObject {
+		anew.lead = objectLeadBytes
+	}
+	err := anew.readFrom(copied)
+	if err == nil {
+		_, err = anew.finish()
 	}
 	return err
 }

@@ -92,3 +92,21 @@ func TestRepairMendsAnObjectHoweverItWasCut(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairMendsFromACopyWhoseBytesHaveShifted(t *testing.T) {
+	data := noise(6 << 20)
+	for what, copied := range map[string][]byte{"inserted": slices.Concat(make([]byte, 4<<20), data), "removed": data[20:]} {
+		a, m := newArchive()
+		dir := t.TempDir()
+		write(t, dir+"/table", data)
+		f, _ := add(t, a, dir, "tree")
+		leaf, _, err := (&lists{source: f.source(t.Context())}).leaf(contentAt(t, f, "table"), 3<<20)
+		check(t, err)
+		m.lose(leaf)
+		write(t, dir+"/table", copied)
+		r, err := a.Check(t.Context(), locator{memory: m}, "tree", CheckOptions{RepairFrom: dir})
+		if check(t, err); !slices.Equal(r.Repaired, []string{"tree/table"}) {
+			t.Errorf("with bytes %s: %+v", what, r)
+		}
+	}
+}
