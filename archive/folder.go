@@ -194,34 +194,60 @@ func (a *Archive) Open(ctx context.Context, name string, o client.GetOptions) (*
 // OpenPath is OpenAny for FOLDER/PATH, and also returns the path. A folder's name may have slashes in it too. So, as a gateway does,
 // it takes the shortest name that has the rest as a path. If none has, it takes the longest that is a folder. An object has no paths below it.
 func (a *Archive) OpenPath(ctx context.Context, whole string, o client.GetOptions) (nearest *Folder, path string, err error) {
-	isAbsent := func(err error) bool {
-		isNoFolder := errors.Is(err, client.ErrBadInput) || errors.Is(err, ErrFormat) && !errors.Is(err, ErrNewerFormat)
-		return (isNoFolder || errors.Is(err, client.ErrAbsent)) && !errors.Is(err, client.ErrRefused)
-	}
 	if strings.HasPrefix(whole, shelf.Objects) {
-		if f, err := a.OpenAny(ctx, whole, o); f != nil && f.isObject || f == nil && !isAbsent(err) {
+		if f, err := a.OpenAny(ctx, whole, o); f != nil && f.isObject || f == nil && !showsAbsence(err) {
 			return f, "", err
 		}
 	}
+	var unread error // why a plain block was passed over. The list can lack a folder, so nothing is then called absent.
 	for end := range len(whole) {
 		if whole[end] != '/' {
 			continue
 		}
 		f, doubts := a.Open(ctx, whole[:end], o)
-		if f == nil && !isAbsent(doubts) {
-			return nil, "", doubts
-		} else if f == nil {
+		if f == nil && !showsAbsence(doubts) {
+			if unread = doubts; !a.isPlainBlock(ctx, whole[:end], o) {
+				return nil, "", doubts
+			}
+		}
+		if f == nil {
 			continue
 		}
 		nearest, path, err = f, strings.TrimLeft(whole[end:], "/"), doubts
-		if _, lacks := f.Lookup(ctx, path); !isAbsent(lacks) {
+		if _, lacks := f.Lookup(ctx, path); !showsAbsence(lacks) {
 			return nearest, path, err
 		}
 	}
-	if f, last := a.OpenAny(ctx, whole, o); nearest == nil || !isAbsent(last) {
+	if f, last := a.OpenAny(ctx, whole, o); unread != nil && showsAbsence(last) {
+		return nil, "", unread
+	} else if nearest == nil || !showsAbsence(last) {
 		return f, "", last
 	}
 	return nearest, path, err
+}
+
+// OpenNameOrPath is OpenPath, but a folder that has the whole name comes first.
+func (a *Archive) OpenNameOrPath(ctx context.Context, whole string, o client.GetOptions) (_ *Folder, path string, _ error) {
+	if f, err := a.OpenAny(ctx, whole, o); !showsAbsence(err) || !strings.Contains(whole, "/") {
+		return f, "", err
+	}
+	return a.OpenPath(ctx, whole, o)
+}
+
+// showsAbsence reports whether an error confirms that there is no such folder or path.
+func showsAbsence(err error) bool {
+	isNoFolder := errors.Is(err, client.ErrBadInput) || errors.Is(err, ErrFormat) && !errors.Is(err, ErrNewerFormat)
+	return (isNoFolder || errors.Is(err, client.ErrAbsent)) && !errors.Is(err, client.ErrRefused)
+}
+
+// isPlainBlock reports whether a revision whose bytes cannot be had is no folder, by its size or else by the list of folders.
+func (a *Archive) isPlainBlock(ctx context.Context, name string, o client.GetOptions) bool {
+	o.NoBytes = true
+	b, err := a.get(ctx, a.blocks, name, o)
+	if err != nil || !confirmed(b) && o.Revision.IsZero() {
+		return false
+	}
+	return !mayBeManifest(b) || a.checkNeverAdded(ctx, name, Predecessor{Revision: b.Revision, Unknown: errUnread}) == nil
 }
 
 func (a *Archive) open(ctx context.Context, name string, o client.GetOptions) (*Folder, error) {

@@ -10,13 +10,16 @@ import (
 	"lanternpost.org/lanternpost/client"
 )
 
+// A pathOpener finds the folder and the path that FOLDER/PATH means.
+type pathOpener func(*archive.Archive, context.Context, string, client.GetOptions) (*archive.Folder, string, error)
+
 // deliverEntry is deliver for one entry. Without a path, the name may be FOLDER/PATH.
-func (v versionFlag) deliverEntry(ctx context.Context, g *globals, name, path string, flag caveatFlag, f func(*archive.Folder, archive.Entry) error) error {
+func (v versionFlag) deliverEntry(ctx context.Context, g *globals, open pathOpener, name, path string, flag caveatFlag, f func(*archive.Folder, archive.Entry) error) error {
 	return g.withArchive(func(a *archive.Archive) (err error) {
 		var folder *archive.Folder
 		o := client.GetOptions{Revision: v.Revision.Revision}
 		if path == "" {
-			folder, path, err = a.OpenPath(ctx, name, o)
+			folder, path, err = open(a, ctx, name, o)
 		} else {
 			folder, err = a.OpenAny(ctx, name, o)
 		}
@@ -45,7 +48,7 @@ func (cmd *catCommand) Run(ctx context.Context, g *globals) error {
 	if g.JSON && cmd.Output == "" {
 		return badInput("--json needs -o, since the file would go to stdout too")
 	}
-	return cmd.deliverEntry(ctx, g, cmd.Name, cmd.Path, cmd.caveatFlag, func(folder *archive.Folder, e archive.Entry) error {
+	return cmd.deliverEntry(ctx, g, (*archive.Archive).OpenPath, cmd.Name, cmd.Path, cmd.caveatFlag, func(folder *archive.Folder, e archive.Entry) error {
 		write := func(w io.Writer) error {
 			for data, err := range folder.Read(ctx, e, 0, e.Size) {
 				if err != nil {

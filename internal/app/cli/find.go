@@ -56,7 +56,7 @@ func (cmd *findCommand) Run(ctx context.Context, g *globals) error {
 		})
 	}
 	if cmd.Name != "" {
-		return cmd.deliverEntry(ctx, g, cmd.Name, "", cmd.caveatFlag, func(f *archive.Folder, from archive.Entry) error { return out.end(search(f, from)) })
+		return cmd.deliverEntry(ctx, g, (*archive.Archive).OpenNameOrPath, cmd.Name, "", cmd.caveatFlag, func(f *archive.Folder, from archive.Entry) error { return out.end(search(f, from)) })
 	}
 	return g.withArchive(func(a *archive.Archive) error {
 		list, err := a.List(ctx, false)

@@ -30,7 +30,7 @@ func (cmd *lsCommand) Run(ctx context.Context, g *globals) error {
 		return badInput("--prefix needs --blocks")
 	}
 	if cmd.Name != "" {
-		return cmd.deliverEntry(ctx, g, cmd.Name, "", cmd.caveatFlag, func(folder *archive.Folder, from archive.Entry) error {
+		return cmd.deliverEntry(ctx, g, (*archive.Archive).OpenNameOrPath, cmd.Name, "", cmd.caveatFlag, func(folder *archive.Folder, from archive.Entry) error {
 			return cmd.listFiles(ctx, g, folder, from)
 		})
 	}
