@@ -43,7 +43,7 @@ func (e *EmptiedError) Unwrap() error { return ErrWouldReplace }
 type shortfall struct {
 	tree  *diskTree
 	last  *Folder
-	gone  []Entry          // the files that the tree neither has nor excludes
+	gone  []Entry          // the files that the tree neither has nor excludes, and those of bare folders that differ
 	keeps map[pathKey]bool // the folders that still have one of their files as it was, at any depth
 	bare  []string         // the folders whose disks have gone, so that nothing in them is kept
 
@@ -153,8 +153,12 @@ func removals(given []string) (dirs []string, _ error) {
 	return dirs, nil
 }
 
+func (s *shortfall) isBare(at string) bool {
+	return slices.ContainsFunc(s.bare, func(point string) bool { return isBelow(at, point) })
+}
+
 func (s *shortfall) keep(dir string) {
-	if slices.ContainsFunc(s.bare, func(point string) bool { return isBelow(dir, point) }) {
+	if s.isBare(dir) {
 		return
 	}
 	for ; !s.keeps[keyOf(dir)]; dir = parent(dir) {
@@ -192,10 +196,10 @@ func (s *shortfall) find(ctx context.Context) error {
 		if s.unfinished == nil && e.Kind == File && (info == nil || !looksAs(e, info)) {
 			s.unfinished = s.tree.checkRestored(e)
 		}
-		if info == nil && !s.keeps[keyOf(parent(e.Path))] && !s.tree.wouldExclude(e) {
-			s.gone = append(s.gone, e)
-		} else if info != nil && looksAs(e, info) {
+		if info != nil && looksAs(e, info) {
 			s.keep(parent(e.Path))
+		} else if (info == nil || s.isBare(e.Path)) && !s.keeps[keyOf(parent(e.Path))] && !s.tree.wouldExclude(e) {
+			s.gone = append(s.gone, e)
 		}
 	})
 }
@@ -242,15 +246,18 @@ func (s *shortfall) findByContent(ctx context.Context) error {
 		return false
 	}
 	had := make(map[string]likeness) // a copy that was there before is no move
+	same := make(map[string]bool)
 	err := s.walk(ctx, func(e Entry, info fs.FileInfo) {
 		if info != nil && sought[likenessOf(e)] != nil {
 			had[e.Path] = likenessOf(e)
 		}
-		if info != nil && (e.Kind == Link || e.Size > 0 && info.Size() == e.Size) && mayHelp(e.Path) && likenessAt(s.tree.root, e.Path, info) == likenessOf(e) {
-			s.keep(parent(e.Path))
+		if info != nil && (e.Kind == Link || info.Size() == e.Size) && mayHelp(e.Path) && likenessAt(s.tree.root, e.Path, info) == likenessOf(e) {
+			if same[e.Path] = true; e.Kind == Link || e.Size > 0 {
+				s.keep(parent(e.Path))
+			}
 		}
 	})
-	if s.excuse(func(Entry) bool { return false }); err != nil || len(s.gone) == 0 {
+	if s.excuse(func(e Entry) bool { return same[e.Path] }); err != nil || len(s.gone) == 0 {
 		return err
 	}
 	moved := make(map[string]bool)

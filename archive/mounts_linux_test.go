@@ -61,3 +61,26 @@ func TestAStampDoesNotOutlastItsMount(t *testing.T) {
 	}
 	expectRestores(t, f, snapshot(t, dir+"/disk/tree"))
 }
+
+func TestAnOldCopyBeneathADiskIsNotPublished(t *testing.T) {
+	defer func(real func(string) bool) { hasDisk = real }(hasDisk)
+	for beneath, differs := range map[string]bool{"echo older > log": true, "printf M | dd of=log conv=notrunc; touch -d 2001-01-01 log": true, "touch -d 2001-01-01 log empty": false} {
+		a, _ := newArchive()
+		dir, o := home.RealPath(treeWithDisk(t)), AddOptions{Stamps: t.TempDir() + "/stamps"}
+		change(t, dir+"/media/disk", "touch empty; ln -s log link")
+		hasDisk = func(at string) bool { return at == dir+"/media/disk" }
+		_, err := a.Add(t.Context(), dir, "tree", o)
+		check(t, err)
+		change(t, dir+"/media/disk", beneath)
+		hasDisk = func(string) bool { return false }
+		if differs {
+			_, err = a.Add(t.Context(), dir, "tree", o)
+			if e, ok := errors.AsType[*EmptiedError](err); !ok || e.Files != 1 || !slices.Equal(e.Folders, []string{"media/disk"}) {
+				t.Errorf("%q gives %v", beneath, err)
+			}
+			o.Remove = []string{"media/disk"}
+		}
+		_, err = a.Add(t.Context(), dir, "tree", o)
+		check(t, err)
+	}
+}

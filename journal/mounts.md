@@ -20,7 +20,7 @@ Each fix guessed from what was left on the disk. But a mount point that was remo
 
 A file counts as kept only if it is unchanged, since a job may have written its log to the bare mount point. So a folder of two files, of which one is edited and one deleted, is refused.
 
-A copy of one of the disk's files on the bare mount point [still passed](bugs/archive-6705.md). So the home also notes the mount points, and below one that has gone nothing counts as kept. Unlike the record that we gave up, this can only add a refusal, and only where files are gone.
+A copy of one of the disk's files on the bare mount point [still passed](bugs/archive-6705.md). So the home also notes the mount points, and below one that has gone nothing counts as kept. Unlike the record that we gave up, this can only add a refusal, and only where files are gone or [differ](bugs/archive-7504.md).
 
 ## The top
 
