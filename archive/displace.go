@@ -80,11 +80,13 @@ func (r *restorer) displace(e Entry, draft string) error {
 		}
 	}
 	l := r.look(e.Path)
-	if l == nil && !r.has(e.Path) {
+	if l == nil { // it has gone, though a folder may have come in its place
 		return fs.ErrNotExist
 	} else if !r.isSpare(e, l) {
 		return errUnsaved
-	} else if g.isOpen && !r.isIn(r.folder, e, l) { // or else it may be the draft that another restore has just put there
+	} else if g.isOpen && e.Kind == File && r.alreadyThere(e) { // another restore may just have put it there
+		return r.removeDraft(draft)
+	} else if g.isOpen {
 		return errOpen
 	}
 	beforeMove(e.Path)
@@ -102,12 +104,17 @@ func (r *restorer) displace(e Entry, draft string) error {
 		return nil
 	} else if err == nil && (g.excludes && os.SameFile(before, after) || r.isSpare(e, r.look(aside))) && !g.waits() {
 		file.Close() // or a network's disk, or one under FUSE, would keep it under another name
-		if err := r.root.Remove(aside); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return nil
+		return r.removeDraft(aside)
 	}
 	return r.putBack(aside, e, draft != "")
+}
+
+// removeDraft removes what has a draft's name, unless another restore has done so.
+func (r *restorer) removeDraft(draft string) error {
+	if err := r.root.Remove(draft); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // putBack undoes a displacement that has met an edit. If the path has been written again meanwhile, one of the two gets a name beside it.

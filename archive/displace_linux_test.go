@@ -11,11 +11,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"lanternpost.org/lanternpost/internal/base/knownbug"
 	"lanternpost.org/lanternpost/internal/base/slow"
 )
 
@@ -111,5 +113,41 @@ func TestASyncDeletesNothingInAFolderThatIsBoundIntoItsTarget(t *testing.T) {
 	defer func() { check(t, unix.Unmount(out+"/bound", unix.MNT_DETACH)) }()
 	if err := f.Restore(t.Context(), out, RestoreOptions{Sync: true, Overwrite: true}); !errors.Is(err, errMounted) || textOf(elsewhere+"/photo") != "photo" {
 		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAnOpenFileIsNotReplacedForItsAttributes(t *testing.T) {
+	_, _, f, out := staleCopy(t)
+	change(t, out, "touch -d 2001-01-01 same")
+	file, err := os.OpenFile(out+"/same", os.O_WRONLY, 0)
+	check(t, err)
+	defer file.Close()
+	if err := f.Restore(t.Context(), out, RestoreOptions{}); !errors.Is(err, errOpen) {
+		t.Errorf("it gives %v", err)
+	}
+	if _, err := file.WriteString("MINE"); err != nil || textOf(out+"/same") != "MINE" {
+		t.Errorf("the edit is lost: %v", err)
+	}
+}
+
+func TestAnotherUsersOpenFileIsNotReplaced(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can make another user's file")
+	} else if knownbug.Open(t, "archive-7506", "the edit is lost") {
+		return
+	}
+	a, _ := newArchive()
+	add(t, a, treeOf(t, "log"), "tree")
+	dir := t.TempDir()
+	write(t, dir+"/log", []byte("newer"))
+	f, _ := add(t, a, dir, "tree")
+	out := asUser(t)
+	check(t, errors.Join(syscall.Seteuid(0), os.WriteFile(out+"/log", []byte("log"), 0o644)))
+	file, err := os.OpenFile(out+"/log", os.O_WRONLY, 0)
+	check(t, errors.Join(err, syscall.Seteuid(4711)))
+	defer file.Close()
+	restored := f.Restore(t.Context(), out, RestoreOptions{})
+	if _, err := file.WriteString("MINE"); err != nil || textOf(out+"/log") != "MINE" {
+		t.Errorf("it gives %v, and the edit is lost: %v", restored, err)
 	}
 }

@@ -195,3 +195,29 @@ func TestAnObjectReplacesOnlyAVersionThatIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatAnotherSyncTakesAwayIsNotKept(t *testing.T) {
+	defer func() { beforeReading = func(string) {} }()
+	for _, becomesFolder := range []bool{false, true} {
+		a, _ := newArchive()
+		dir, out := treeOf(t, "same", "dropped"), t.TempDir()
+		old, _ := add(t, a, dir, "tree")
+		check(t, old.Restore(t.Context(), out, RestoreOptions{}))
+		rival, readingsBefore := "rm dropped", 0
+		if becomesFolder {
+			rival, readingsBefore = "rm dropped; mkdir dropped", 1
+		}
+		change(t, dir, rival)
+		f, _ := add(t, a, dir, "tree")
+		beforeReading = func(name string) {
+			if name != "dropped" {
+				return
+			} else if readingsBefore--; readingsBefore == -1 {
+				change(t, out, rival)
+			}
+		}
+		if err := f.Restore(t.Context(), out, RestoreOptions{Sync: true}); err != nil || readingsBefore >= 0 {
+			t.Errorf("after %q it gives %v", rival, err)
+		}
+	}
+}

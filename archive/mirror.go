@@ -51,6 +51,9 @@ func (r *restorer) extrasIn(dir, top string) (extras []extra) {
 		if top == "" {
 			x.top = at
 		}
+		if x.isDir { // first, since it may be a home or another disk
+			r.letEnter(at, 0o500)
+		}
 		switch kind, stored := r.stored[keyOf(at)]; {
 		case stored && top == "" && (kind == Dir || !x.isDir):
 			if kind == Dir && x.isDir {
@@ -162,8 +165,8 @@ func (r *restorer) remove(extras []extra, inTheWay bool) {
 		if r.network.Err() != nil {
 			return
 		}
-		if info, err := r.root.Lstat(parent(x.at) + "/."); parent(x.at) != "" && err == nil && info.Mode()&0o700 != 0o700 {
-			_ = r.root.Chmod(parent(x.at), info.Mode()|0o700) // an earlier revision had it read-only
+		if parent(x.at) != "" {
+			r.letEnter(parent(x.at), 0o700) // an earlier revision may have had it read-only
 		}
 		if err := remove(x.at); err != nil && !errors.Is(err, errUnsaved) && !errors.Is(err, syscall.ENOTEMPTY) && !errors.Is(err, fs.ErrNotExist) {
 			r.leave(x.at, err)

@@ -180,6 +180,7 @@ type restorer struct {
 
 	retired map[string][]string // the markers that are to go, by their folders
 	shut    []string            // the files that their owner may not read, but only for Sync
+	opened  []*local            // the extra folders that letEnter has changed, as they were
 
 	network  context.Context // for every fetch; it ends once nothing answers, so that the rest is named without waiting
 	hangUp   context.CancelCauseFunc
@@ -707,7 +708,7 @@ func (r *restorer) withRoom(f func() error) error {
 func (r *restorer) dir(e Entry) error {
 	if l := r.look(e.Path); l != nil {
 		r.judge(map[string]*local{e.Path: l})
-		if err := r.clear(e.Path); err != nil {
+		if err := r.clear(e.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("restore %q: %w", e.Path, err)
 		}
 	}
@@ -802,10 +803,7 @@ func (r *restorer) install(draft string, e Entry, err error) error {
 	if err == nil {
 		if err = r.replace(draft, e); errors.Is(err, errUnsaved) {
 			r.keep(name)
-			if err = r.root.Remove(draft); errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			return err
+			return r.removeDraft(draft)
 		} else if errors.Is(err, errStranded) {
 			return fmt.Errorf("restore %q: %w", name, err)
 		} else if errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.EISDIR) {

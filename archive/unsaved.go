@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"iter"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -55,13 +56,24 @@ type local struct {
 	like likeness // zero for a folder
 }
 
-// look returns nil if a path has nothing, or a folder.
-func (r *restorer) look(at string) *local {
-	info, err := r.root.Lstat(at)
-	if err != nil || info.IsDir() {
-		return nil
+// beforeReading is replaced by tests. It is called between finding a file and reading it.
+var beforeReading = func(name string) {}
+
+// look returns nil if a path has nothing, or a folder. A file that goes before it is read is not taken for one that cannot be read.
+func (r *restorer) look(at string) (l *local) {
+	for range attempts {
+		info, err := r.root.Lstat(at)
+		if err != nil || info.IsDir() {
+			return nil
+		} else if l != nil && os.SameFile(l.info, info) && l.info.Mode() == info.Mode() {
+			break
+		}
+		beforeReading(at)
+		if l = r.localOf(at, info); l.like != unreadable {
+			break
+		}
 	}
-	return r.localOf(at, info)
+	return l
 }
 
 func (r *restorer) localOf(at string, info fs.FileInfo) *local {
@@ -283,6 +295,7 @@ func (r *restorer) findIn(ctx context.Context, old *Folder, locals map[string]*l
 
 // finishWaiting restores the entries that were put off, and with Sync deletes what the revision does not have.
 func (r *restorer) finishWaiting() error {
+	defer r.shutAgain()
 	var extras []extra
 	whole := r.Sync && r.misses == 0
 	if whole { // or else a file here may be the last copy of one that could not be fetched

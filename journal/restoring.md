@@ -42,4 +42,4 @@ Without an exchange it takes three renames, so the name is absent for a moment, 
 ## What is left
 
 That a revision names some bytes does not show that the network still has them. `check` does.
-An edit is still lost if it comes after the last reading and the restore is also killed before it has put the file back. Where there are no leases, a program that holds a file open, and writes only after it has been replaced, writes to the deleted one.
+An edit is still lost if it comes after the last reading and the restore is also killed before it has put the file back. Where there are no leases, and [for another user's file](bugs/archive-7506.md), a program that holds a file open, and writes only after it has been replaced, writes to the deleted one.
