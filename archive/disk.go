@@ -148,6 +148,8 @@ func (t *diskTree) walkDir(in *os.Root, dir string, visit diskVisitor) error {
 				t.metDraft(t.onDisk(at))
 			}
 			continue
+		} else if errors.Is(unseen, fs.ErrNotExist) && markerPattern.MatchString(name) { // another restore has just finished
+			continue
 		} else if unseen != nil {
 			return within(in, unseen)
 		}

@@ -221,3 +221,12 @@ func TestAFileThatAnotherSyncTakesAwayIsNotKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkerThatAnotherSyncTakesAwayEndsNoComparison(t *testing.T) {
+	const marker = ".lanternpost-unfinished-5c3800028a5edab2419419be"
+	dir := treeOf(t, "!first", marker)
+	tree, err := openTree(dir)
+	check(t, err)
+	defer tree.root.Close()
+	check(t, tree.walk(func(*os.Root, fs.FileInfo, string) error { return os.Remove(dir + "/" + marker) }))
+}
