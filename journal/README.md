@@ -44,6 +44,7 @@ A bug's name gives the area or the check in which it was found.
 
 Each file says what was tried, or that nothing was. [The known issues](../README.md#known-issues) list the same bugs for users.
 
+- [archive-7506](bugs/archive-7506.md): `restore` replaces another user's file that is open for writing
 - [stewards-7204](bugs/stewards-7204.md): Orders that are given while most stewards' clocks are slow keep their old dates
 - [stewards-7203](bugs/stewards-7203.md): Below level 8, an old or lying steward can hand in a recovery key that works early
 - [writes-7604](bugs/writes-7604.md): A confirmation misses an aborted write that only a former stand-in has
@@ -127,6 +128,12 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [archive-7505](bugs/archive-7505.md): A user's mirror never deleted a folder that its owner could not read
+- [archive-7504](bugs/archive-7504.md): `add` published the old copy beneath a mount point
+- [archive-7503](bugs/archive-7503.md): Overlapping syncs called saved files kept
+- [archive-7502](bugs/archive-7502.md): `ls` of a folder's own name listed a part of another
+- [archive-7501](bugs/archive-7501.md): `restore` replaced an open file to set its time
+- [archive-7500](bugs/archive-7500.md): `--repair-from` did not mend from a copy whose bytes had shifted
 - [stewards-7202](bugs/stewards-7202.md): `gc` frees nothing after clocks that were ahead are put right
 - [stewards-7201](bugs/stewards-7201.md): Time in which the stewards have no quorum counts as retention
 - [outside-7200](bugs/outside-7200.md): `up` forks a restored ledger when peers from outside its folder are late
