@@ -71,8 +71,13 @@ func (c *cabal) commit(proposal proof.Proposal, data []byte, firstSeat int) *wir
 // hand gives a copy to one member, and to nobody else.
 func (n *network) hand(to *testbed.Node, c *wire.Copy) {
 	n.t.Helper()
+	var last string
 	n.Eventually(to.Name+" takes the copy", func() bool {
 		_, err := testbed.Ask[*wire.Ack](n.t.Context(), n.Bed, to.Contact, &wire.Publish{Copy: *c})
+		if err != nil && err.Error() != last {
+			last = err.Error()
+			n.t.Logf("%s: %v", to.Name, err)
+		}
 		return err == nil
 	})
 }

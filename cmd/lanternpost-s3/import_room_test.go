@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"os"
 	"strings"
 	"testing"
@@ -22,7 +23,8 @@ func TestAnImportFitsAQuotaInWhichOnlyWhatIsKeptHasRoom(t *testing.T) {
 	t.Run("into another network", func(t *testing.T) { importIntoSmallQuota(t, n, exported) })
 }
 
-func importIntoSmallQuota(t *testing.T, n *network, exported string) {
+// standby returns another network, in which the same owner has a quota of 30 MB.
+func (n *network) standby(t *testing.T) *network {
 	next := startNetwork(t, "4")
 	other := &network{t, new(*next.Manifest)}
 	other.Home = t.TempDir()
@@ -30,6 +32,11 @@ func importIntoSmallQuota(t *testing.T, n *network, exported string) {
 	check(t, err)
 	check(t, os.WriteFile(other.Home+"/identity.key", key, 0o600))
 	other.does("register", next.does("invite", "collection", "--quota", "30MB"), "--genesis", next.Genesis, "--retention", "1h")
+	return other
+}
+
+func importIntoSmallQuota(t *testing.T, n *network, exported string) {
+	other := n.standby(t)
 	args := []string{"import", exported, "--json"}
 	other.does(args...)
 	other.does("check", "kept")
@@ -37,4 +44,32 @@ func importIntoSmallQuota(t *testing.T, n *network, exported string) {
 		t.Errorf("a second import gives %s", again)
 	}
 	eventually(t, "only what is kept counts", func() bool { return other.used() < 25_000_000 })
+}
+
+func TestAStandbyOverHalfItsQuotaUploadsNothingAgainAfterACancel(t *testing.T) {
+	slow.Test(t)
+	n, dir, exported := startNetwork(t, "4"), t.TempDir(), t.TempDir()
+	check(t, os.WriteFile(dir+"/film", noise(20_000_000), 0o644))
+	n.does("add", dir, "films")
+	check(t, os.WriteFile(dir+"/film", []byte("cut"), 0o644))
+	var kept struct{ Revision string }
+	check(t, json.Unmarshal([]byte(n.does("add", dir, "films", "--json")), &kept))
+	t.Run("in another network", func(t *testing.T) {
+		other := n.standby(t)
+		feed := func() {
+			n.does("export", exported)
+			other.does("import", exported)
+		}
+		feed()
+		eventually(t, "the copy counts", func() bool { return other.used() > 20_000_000 })
+		n.does("prune", "films", "--keep-from", kept.Revision)
+		feed()
+		n.does("cancel", "films")
+		feed()
+		other.does("gc")
+		other.does("import", exported)
+		if used := other.used(); used > 25_000_000 {
+			t.Errorf("after a second import, %d bytes count", used)
+		}
+	})
 }

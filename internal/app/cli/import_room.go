@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,9 @@ type squeeze struct {
 	client  *client.Client
 	archive *archive.Archive
 	full    atomic.Bool // a new count has shown that nothing has made room
+
+	mu       sync.Mutex
+	untended []string // blocks whose orders have not been passed on to their chunks
 }
 
 // newSqueeze returns nil if all the revisions fit, or the stewards do not say.
@@ -58,16 +62,16 @@ func (s *squeeze) split(blocks [][]*client.Remnant, journal *export.Journal) (al
 	return append(alone, pruned...), rest
 }
 
-// fit runs the import of one block, and then passes its orders on to its chunks. It runs it again for as long as that has made room.
+// fit runs the import of one block. After a refusal it makes room, and runs it again for as long as that helps.
 func (s *squeeze) fit(ctx context.Context, history []*client.Remnant, run func() (client.Imported, error)) (client.Imported, error) {
 	imported, err := run()
 	for progressed := true; s != nil; {
-		if hasOrders(history) && imported.Written > 0 {
-			if _, untended := s.archive.Tend(ctx, imported.Name); untended != nil && ctx.Err() == nil {
-				warn("the chunks that %.80q no longer needs count against the quota until the next gc: %v", imported.Name, untended)
-			}
+		if hasOrders(history) {
+			s.ordered(nameOf(history))
 		}
-		if !errors.Is(err, wire.ErrQuota) || !progressed || !s.awaitRoom(ctx) {
+		if !errors.Is(err, wire.ErrQuota) {
+			break
+		} else if s.passOrdersOn(ctx); !progressed || !s.awaitRoom(ctx) {
 			break
 		}
 		earlier := imported
@@ -77,6 +81,25 @@ func (s *squeeze) fit(ctx context.Context, history []*client.Remnant, run func()
 		imported.Unhidden = imported.Unhidden || earlier.Unhidden
 	}
 	return imported, err
+}
+
+func (s *squeeze) ordered(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.untended = append(s.untended, name)
+}
+
+// passOrdersOn orders the chunks deleted that the blocks so far no longer need. It is only for a refusal, since the estimate
+// counts twice what an earlier run has brought, and a chunk whose order is cancelled later may be uploaded again.
+func (s *squeeze) passOrdersOn(ctx context.Context) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range s.untended {
+		if _, err := s.archive.Tend(ctx, name); err != nil && ctx.Err() == nil {
+			warn("the chunks that %.80q no longer needs count against the quota until the next gc: %v", name, err)
+		}
+	}
+	s.untended = nil
 }
 
 // awaitRoom reports whether a count that begins after the call leaves room. It returns once the members can have heard of that.
