@@ -128,6 +128,7 @@ Each file argues why this lies beyond [the threat model](../docs/design.md#threa
 
 ### Fixed
 
+- [archive-6512](bugs/archive-6512.md): A second import into a standby uploaded chunks again, and spent the quota
 - [archive-7505](bugs/archive-7505.md): A user's mirror never deleted a folder that its owner could not read
 - [archive-7504](bugs/archive-7504.md): `add` published the old copy beneath a mount point
 - [archive-7503](bugs/archive-7503.md): Overlapping syncs called saved files kept
