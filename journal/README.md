@@ -10,7 +10,7 @@ If you are new here, begin with [anchoring](anchoring.md), [release](release.md)
 | about | entries |
 |---|---|
 | proofs | [their format](proof-format.md), [signatures](signatures.md), [believing signers who have left](anchoring.md), [outlasting the stewards](bridges.md), [the size of a cohort](cohort-size.md) |
-| reads and writes | [floors](floors.md), [settling a read](settling.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that land late](late-writes.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [freeing their space](freeing-space.md), [retention and recovery keys](retention.md), [who gives an order](giving-orders.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [what a restore may replace](restoring.md), [its markers](markers.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [export and import](export.md), [freezing](freezing.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
+| reads and writes | [floors](floors.md), [settling a read](settling.md), [caveats](caveats.md), [gaps](gaps.md), [revoked writers](revocation.md), [writers who race](racing-writers.md), [writes that land late](late-writes.md), [writes that wait for a term](stalls.md), [quotas](quota.md), [folders](archive.md), [freeing their space](freeing-space.md), [retention and recovery keys](retention.md), [who gives an order](giving-orders.md), [judging erasures](judging-wishes.md), [patterns to exclude](exclude.md), [unmounted disks](mounts.md), [what a restore may replace](restoring.md), [its markers](markers.md), [what a write may replace](replacing.md), [listing blocks](catalogue.md), [export and import](export.md), [freezing](freezing.md), [the gateway](gateway.md), [mirrors](mirrors.md), [the reading room](reading-room.md) |
 | the ledger | [running it on CometBFT](ledger.md), [clocks](clocks.md), [leaps of the date](leaps.md), [failed replays](failed-replays.md), [never signing an epoch twice](one-history.md), [partitions](partitions.md), [motions](motions.md), [levels](levels.md), [packages and invitations](packaging.md), [what it forgets](forgetting.md) |
 | membership | [seating](seating.md), [seats by capacity](capacity.md), [eviction](eviction.md), [replacing the dead in turn](churn.md), [leaving](leavers.md), [sleepers](sleepers.md), [recovering within 30 s](recovery.md) |
 | repair | [reconcile](reconcile.md), [release](release.md), [repair in a storm](storms.md), [spare copies](spare-copies.md), [disks that fail](disk-health.md), [starting anew](starting-anew.md), [audits](audits.md), [showing that a revision was saved](certificates.md), [when a proposal may expire](expiry.md), [losses too many for the ledger](large-losses.md), [the store](store.md), [which orders stand](standing-orders.md), [the way out of a full store](way-out.md), [its derived keys](derived-keys.md), [a peer with 20 TB](large-peer.md), [restored backups](backups.md) |
@@ -44,6 +44,7 @@ A bug's name gives the area or the check in which it was found.
 
 Each file says what was tried, or that nothing was. [The known issues](../README.md#known-issues) list the same bugs for users.
 
+- [erasing-7700](bugs/erasing-7700.md): An order that is held over a revocation and the next grant erases
 - [archive-7506](bugs/archive-7506.md): `restore` replaces another user's file that is open for writing
 - [stewards-7204](bugs/stewards-7204.md): Orders that are given while most stewards' clocks are slow keep their old dates
 - [stewards-7203](bugs/stewards-7203.md): Below level 8, an old or lying steward can hand in a recovery key that works early
