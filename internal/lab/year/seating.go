@@ -55,6 +55,7 @@ type report struct {
 func found(p *Plan) (*seating, error) {
 	c, err := clerk.New(p.Threshold, p.CohortSize, func(g *proof.Genesis) {
 		g.FoundingPeers, g.SeatsPerPeer, g.Timing = p.modelPeers(), p.SeatsPerPeer, p.Timing
+		g.Rules = int(record.Level7) // level 8 seats alike, but another genesis is another draw of the cohorts
 	})
 	if err != nil {
 		return nil, err
