@@ -31,9 +31,3 @@ These ran on busy cores, so they say nothing of speed.
 ### Not built
 
 Signers that hold no bytes would save most of the disk, but t acknowledgements would no longer be t copies. And a running network cannot change its size, since both verifiers take it from the genesis.
-
-## The checks of the trials depend on the draw
-
-The genesis decides who sits where, so a new level is a new draw. With level 8 in it, `TestTrialsAgreeWithAPlainRunOfTheLedger` and `TestTrialsAgreeWithCountsInAnOutage` failed.
-So did 2 of 7 other draws at level 7, made by adding a few milliseconds to one timer. Their standard errors are therefore too small, or their samples are. That is not mended.
-The model keeps level 7 in its genesis, since level 8 changes nothing in the seating, and so the tests and the published figures keep their draw.
