@@ -30,7 +30,7 @@ type Whereabouts struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// These are the revision's marks, as a read would give them. One that is too young for its stamp is neither anchored nor unanchored.
 	Anchored   bool `json:"anchored"`
-	Unanchored bool `json:"-"`
+	Unanchored bool `json:"unanchored,omitempty"`
 	Forked     bool `json:"forked"`
 
 	Proof   *proof.Proof `json:"-"` // of that revision, if any member has sent it
