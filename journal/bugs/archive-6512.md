@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** The estimate of the room that an import needs counts what earlier runs have brought, so such a standby always seemed tight, and had its chunks ordered deleted. An import uploads a chunk whose newest revision is a tombstone, even one that cancels.
 
-**Fix.** Orders are passed on to chunks only after a write has been refused for the quota.
+**Fix.** For a block that an earlier run has brought, orders are passed on to chunks only after a write has been refused for the quota. To wait for that refusal with every block was tried: the first import of a tight collection then failed now and then.
 
-**Cost.** A standby that really is at its quota can still upload such chunks twice. An import that passes its quota before the stewards' next count leaves the rest to `gc`.
+**Cost.** A standby can still upload such chunks twice if it really is at its quota, or if it got the block and its order in one run while it was over half full.
 
 **Test.** `TestAStandbyOverHalfItsQuotaUploadsNothingAgainAfterACancel` in `cmd/lanternpost-s3`.

@@ -25,6 +25,8 @@ type squeeze struct {
 	archive *archive.Archive
 	full    atomic.Bool // a new count has shown that nothing has made room
 
+	fresh map[string]bool // the blocks with orders of which no earlier run has brought anything
+
 	mu       sync.Mutex
 	untended []string // blocks whose orders have not been passed on to their chunks
 }
@@ -35,7 +37,7 @@ func newSqueeze(ctx context.Context, c *client.Client, a *archive.Archive, all [
 	if u, err := c.Usage(ctx); err != nil || u.QuotaBytes == 0 || needed < u.QuotaBytes-u.Bytes || !hasOrders(all) {
 		return nil
 	}
-	return &squeeze{client: c, archive: a}
+	return &squeeze{client: c, archive: a, fresh: make(map[string]bool)}
 }
 
 func hasOrders(revisions []*client.Remnant) bool {
@@ -50,6 +52,9 @@ func (s *squeeze) split(blocks [][]*client.Remnant, journal *export.Journal) (al
 	var pruned [][]*client.Remnant
 	for _, history := range blocks {
 		last := history[len(history)-1]
+		if hasOrders(history) && len(journal.Earlier(nameOf(history))) == 0 {
+			s.fresh[nameOf(history)] = true
+		}
 		switch {
 		case !hasOrders(history) || slices.ContainsFunc(journal.Earlier(nameOf(history)), func(c client.Copy) bool { return c.Of == last.Ref() }):
 			rest = append(rest, history)
@@ -62,12 +67,14 @@ func (s *squeeze) split(blocks [][]*client.Remnant, journal *export.Journal) (al
 	return append(alone, pruned...), rest
 }
 
-// fit runs the import of one block. After a refusal it makes room, and runs it again for as long as that helps.
+// fit runs the import of one block, and passes a fresh one's orders on to its chunks. After a refusal it makes room, and runs it again for as long as that helps.
 func (s *squeeze) fit(ctx context.Context, history []*client.Remnant, run func() (client.Imported, error)) (client.Imported, error) {
 	imported, err := run()
 	for progressed := true; s != nil; {
-		if hasOrders(history) {
-			s.ordered(nameOf(history))
+		if name := nameOf(history); s.fresh[name] && imported.Written > 0 {
+			s.tend(ctx, name)
+		} else if hasOrders(history) {
+			s.putOff(name)
 		}
 		if !errors.Is(err, wire.ErrQuota) {
 			break
@@ -83,23 +90,28 @@ func (s *squeeze) fit(ctx context.Context, history []*client.Remnant, run func()
 	return imported, err
 }
 
-func (s *squeeze) ordered(name string) {
+func (s *squeeze) putOff(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.untended = append(s.untended, name)
 }
 
-// passOrdersOn orders the chunks deleted that the blocks so far no longer need. It is only for a refusal, since the estimate
-// counts twice what an earlier run has brought, and a chunk whose order is cancelled later may be uploaded again.
+// passOrdersOn tends the blocks that were put off. It is only for a refusal, since the estimate counts twice
+// what an earlier run has brought, and a chunk whose order is cancelled later may be uploaded again.
 func (s *squeeze) passOrdersOn(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, name := range s.untended {
-		if _, err := s.archive.Tend(ctx, name); err != nil && ctx.Err() == nil {
-			warn("the chunks that %.80q no longer needs count against the quota until the next gc: %v", name, err)
-		}
+		s.tend(ctx, name)
 	}
 	s.untended = nil
+}
+
+// tend orders the chunks deleted that a block no longer needs.
+func (s *squeeze) tend(ctx context.Context, name string) {
+	if _, err := s.archive.Tend(ctx, name); err != nil && ctx.Err() == nil {
+		warn("the chunks that %.80q no longer needs count against the quota until the next gc: %v", name, err)
+	}
 }
 
 // awaitRoom reports whether a count that begins after the call leaves room. It returns once the members can have heard of that.
