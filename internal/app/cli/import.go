@@ -160,6 +160,9 @@ func (f *importFlags) importAll(ctx context.Context, g *globals, c *client.Clien
 	for i := 0; i < len(alone) && err == nil; i++ {
 		err = importOne(ctx, alone[i])
 	}
+	if err == nil && len(alone) > 0 && len(rest) > 0 { // writes that an old count refuses half way would go on counting
+		tight.awaitRoom(ctx)
+	}
 	if err == nil {
 		err = export.Each(ctx, rest, importOne)
 	}
